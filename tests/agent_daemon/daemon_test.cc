@@ -324,6 +324,41 @@ TEST_F(Daemon, AJumpOfAllClocksIsReportedAndHeals) {
   EXPECT_THAT(agent->err(), HasSubstr("clocks jumped"));
 }
 
+TEST_F(Daemon, EveryWindowOutlastsARestartAndANewPage) {
+  SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
+  const auto listed = [&] { return read_page(config.page).value_or(PageContents{}).doubts; };
+  DoubtList before;
+  for (const size_t windows : {1, 2}) {
+    start({"--software-clock", clocks.name(0)});
+    ASSERT_TRUE(eventually([&] { return report().counts.jumps == 0 && listed().complete_since; }));
+    ASSERT_TRUE(syncs_again());
+    if (windows > 1) {
+      EXPECT_EQ(listed(), before);
+      std::this_thread::sleep_for(2s);  // so that the two stay apart
+    }
+    clocks.jump(0, Hand::all, 100ms);
+    ASSERT_TRUE(eventually([&] { return listed().windows.size() == windows; }));
+    for (int round = 0; round < 5; ++round) ASSERT_TRUE(syncs_again());
+    before = listed();
+  }
+  std::filesystem::remove(config.page);
+  EXPECT_TRUE(eventually([&] { return listed() == before; }));
+}
+
+TEST_F(Daemon, AListThatOutlivedARebootIsCompleteOnlySinceThen) {
+  SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
+  const auto since = [&] {
+    return read_page(config.page).value_or(PageContents{}).doubts.complete_since;
+  };
+  start({"--software-clock", clocks.name(0)});
+  ASSERT_TRUE(eventually([&] { return since().has_value(); }));
+  const auto first = since();
+  agent.reset();
+  clocks.reboot(0);
+  start({"--software-clock", clocks.name(0)});
+  EXPECT_TRUE(eventually([&] { return since() > first; }));
+}
+
 TEST_F(Daemon, ARestartKeepsASpanThatCoversAJumpOfOneClock) {
   SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
   start({"--software-clock", clocks.name(0)});

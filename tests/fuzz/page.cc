@@ -30,6 +30,7 @@ Bytes drawn_page(FuzzedDataProvider& input) {
   if (input.remaining_bytes() > 0) page.first.notes.store(drawn_record<NotesRecord>(input));
   if (input.remaining_bytes() > 0) page.second.scopes.store(drawn_record<ScopesRecord>(input));
   if (input.remaining_bytes() > 0) page.second.utc.store(drawn_record<UtcRecord>(input));
+  if (input.remaining_bytes() > 0) page.second.doubts.store(drawn_record<DoubtsRecord>(input));
   const auto* bytes = reinterpret_cast<const uint8_t*>(&page);
   return {bytes, bytes + sizeof page};
 }

@@ -19,7 +19,7 @@ TEST_F(Command, UnrelatedStampsAreNeverAllowed) {
 }
 
 TEST_F(Command, EachDoubtfulOptionTakesOneFile) {
-  add_file("host,from_ns,to_ns\nh1,0,9\n");
+  add_file("host,kind,from_ns,to_ns\nh1,,0,9\nh1,clear,10,20\nh2,clear,0,3\n");
   add_file(R"({"host":"h2","from_ns":4,"to_ns":9})");
   add_file("host,earliest_ns,latest_ns\nh1,1,2\nh2,3,4\n");
   const auto& paths = options.paths;
@@ -27,6 +27,21 @@ TEST_F(Command, EachDoubtfulOptionTakesOneFile) {
       {"order", "--json", "--doubtful", paths[0], "--doubtful", paths[1], paths[2]});
   EXPECT_EQ(ran.code, 3) << ran;
   EXPECT_EQ(ran.json()["doubtful"], 2);
+}
+
+// An event that can't be judged could hide a contradiction.
+TEST_F(Command, UnlistedEventsAreNeverAllowed) {
+  add_file("host,kind,from_ns,to_ns\nh1,clear,0,9\n");
+  add_file("id,host,earliest_ns,latest_ns\na,h1,3,4\nb,h2,1,2\n");
+  const auto& paths = options.paths;
+  const test::Ran all =
+      test::spanclock({"order", "--allow-unproved", "--doubtful", paths[0], paths[1]});
+  EXPECT_EQ(all.code, 3) << all;
+  const test::Ran pair = test::spanclock(
+      {"order", "--allow-unproved", "--doubtful", paths[0], paths[1], "--pair", "a", "b"});
+  EXPECT_EQ(pair.code, 3) << pair;
+  for (const std::string& said : {all.out, pair.out})
+    EXPECT_THAT(said, testing::HasSubstr("list of doubtful windows may be incomplete"));
 }
 
 // Reading it for the windows would leave nothing of the ledger's second file.

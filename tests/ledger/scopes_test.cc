@@ -24,9 +24,14 @@ class Scopes : public LedgerFiles {
   std::string outcome_of_rows(std::string_view rows) {
     return outcome_of(fmt::format("{}{}", kHeader, rows));
   }
-  void set_windows(std::string_view text) {
-    options.doubtful_paths = {folder + "/windows"};
+  // The lists of these hosts are complete for all time.
+  void set_windows(std::string_view text, const std::vector<std::string>& hosts = {"h1", "h2"}) {
+    options.doubtful_paths = {folder + "/windows", folder + "/clear"};
     std::ofstream(options.doubtful_paths[0]) << text;
+    std::ofstream clear(options.doubtful_paths[1]);
+    clear << "host,kind,from_ns,to_ns\n";
+    for (const auto& host : hosts)
+      clear << fmt::format("{},clear,{},{}\n", host, INT64_MIN, INT64_MAX);
   }
   void use_stamp_field(const std::string& name) { options.names[kStamp] = name; }
 };
@@ -112,10 +117,10 @@ TEST_F(Scopes, IdsAreCommitStampsInEitherForm) {
     json += fmt::format("{{\"id\":\"{}\"}}\n", id);
   }
   use_stamp_field("key");
-  EXPECT_EQ(outcome_of("key\n" + csv), "2/1/1");
+  EXPECT_EQ(outcome_of("key\n" + csv), "3/0/1");
   use_stamp_field("id");
-  EXPECT_EQ(outcome_of("ID\n" + csv), "2/1/1");
-  EXPECT_EQ(outcome_of(json), "2/1/1");
+  EXPECT_EQ(outcome_of("ID\n" + csv), "3/0/1");
+  EXPECT_EQ(outcome_of(json), "3/0/1");
   const Claim pair = check_pair(options, ids[0], ids[1]).value();
   EXPECT_EQ(pair.serial, Verdict::proved);
   EXPECT_EQ(pair.first->commit_stamp, kTime);
@@ -142,7 +147,7 @@ TEST_F(Scopes, ADoubtfulSpanProvesOnlyWhatItsWindowDoes) {
 
 TEST_F(Scopes, AWindowWhoseHostMatchesNoEventStopsEveryAnswer) {
   add_file("id,host,seq,after,earliest_ns,latest_ns\na,h1.east,1,,1,2\nb,h2.east,2,a,3,4\n");
-  set_windows("host,from_ns,to_ns\nh1.east,50,60\nh2,0,9\n");
+  set_windows("host,from_ns,to_ns\nh1.east,50,60\nh2,0,9\n", {"h1.east", "h2.east"});
   const auto unmatched = HasSubstr("\"h2\" has a doubtful window, but no event");
   for (const By by : {By::seq, By::after, By::file}) {
     options.by = by;

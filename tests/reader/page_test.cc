@@ -39,6 +39,21 @@ TEST_F(Page, AReaderMayStartBeforeTheAgent) {
   EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
 }
 
+TEST_F(Page, AListOfWindowsIsNotCompleteAfterAnAgentThatKeptNone) {
+  const DoubtList list{ClusterTime{1s}, {{ClusterTime{2s}, ClusterTime{1000 * 24h}}}};
+  std::optional<Host> host(std::in_place, page);
+  host->sync();
+  const uint64_t cluster = must(read_page(page)).scopes.cluster;
+  host->page().publish_doubts(cluster + 1, list);
+  host->sync();
+  EXPECT_EQ(must(read_page(page)).doubts, DoubtList{});
+  host->page().publish_doubts(cluster, list);
+  EXPECT_EQ(must(read_page(page)).doubts, list);
+  host.emplace(page);
+  host->sync();
+  EXPECT_EQ(must(read_page(page)).doubts, (DoubtList{std::nullopt, list.windows}));
+}
+
 TEST_F(Page, ARestartedAgentKeepsTheFileItsOscillatorAndItsNotes) {
   std::optional<Host> host(std::in_place, page);
   const Slot last = host->sync();

@@ -97,6 +97,25 @@ tl::expected<Notes, PageFault> PageView::notes() const {
   return std::move(*notes);
 }
 
+DoubtList PageView::doubts(const ScopesRecord& scopes) const {
+  const DoubtsRecord record = file_->at<const PageLayout>()->second.doubts.load().value;
+  if (record.checksum != checksum_of(record) || record.cluster != scopes.cluster ||
+      record.count > record.windows.size())
+    return {};
+  const auto in_range = [](ClusterTime time) {
+    return time >= ClusterTime{-kLargestDuration} && time <= ClusterTime{kLargestDuration};
+  };
+  DoubtList list;
+  for (const Span& window : std::span(record.windows).first(record.count)) {
+    if (!in_range(window.earliest) || !in_range(window.latest) || window.crossed()) return {};
+    list.add(window);
+  }
+  if (scopes.lists_doubts == 1 && record.complete_since != ClusterTime{} &&
+      in_range(record.complete_since))
+    list.complete_since = record.complete_since;
+  return list;
+}
+
 tl::expected<PageContents, PageFault> PageView::contents() const {
   const Loaded cluster = load(Scope::cluster);
   const SlotRecord& first = cluster.record;
@@ -111,6 +130,8 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
                         std::move(written->agent), written->memory, cluster.wall_steps};
   contents.slots.cluster() = cluster.delayed();
   contents.slots.cluster().slot = contents.slot;
+  // After the slot: a window is in the list before another takes its place there.
+  contents.doubts = doubts(*named);
   // The agent names new scopes before it writes their slots.
   if (first.scope_key != named->key(Scope::cluster)) return contents;
   contents.scopes = {named->cluster, named->ids};

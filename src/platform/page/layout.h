@@ -14,7 +14,7 @@
 namespace sc {
 
 inline constexpr uint64_t kPageMagic = 0x4b434c434e415053;  // "SPANCLCK"
-inline constexpr uint32_t kPageVersion = 3;
+inline constexpr uint32_t kPageVersion = 4;
 // A later format only adds to the page, so a library that knows this one can still read it.
 inline constexpr uint32_t kOldestPageVersion = 1;
 
@@ -39,7 +39,10 @@ struct ScopesRecord {
   uint64_t cluster = 0;
   PerScope<ScopeId> ids;
   PerScope<Name> names;
-  std::array<uint64_t, 3> spare{};
+  // 1 if the agent keeps the DoubtsRecord. One of format 3 leaves that as it finds it, but zeroes
+  // this.
+  uint64_t lists_doubts = 0;
+  std::array<uint64_t, 2> spare{};
   uint64_t checksum = 0;
 
   bool operator==(const ScopesRecord&) const = default;
@@ -61,6 +64,14 @@ struct UtcRecord {
   uint64_t checksum = 0;
 
   UtcOffset offset() const { return {at, least, most, leap != 0}; }
+};
+
+struct DoubtsRecord {
+  uint64_t cluster = 0;
+  ClusterTime complete_since;  // 0: unknown
+  uint64_t count = 0;
+  std::array<Span, DoubtList::kMostWindows> windows{};
+  uint64_t checksum = 0;
 };
 
 struct NotesRecord {
@@ -111,7 +122,8 @@ struct SecondPart {
   Twin<UtcRecord> utc;
   // From format 3 on: the sum in `wall_steps` when it last turned from rising to falling.
   Twin<Duration> summit;
-  std::array<uint8_t, 1464> spare;
+  Twin<DoubtsRecord> doubts;  // from format 4 on
+  std::array<uint8_t, 312> spare;
   uint64_t end;  // kPageMagic, by which the writer knows that the file is still whole
 };
 
@@ -207,6 +219,8 @@ class PageView {
   // These give empty values until an agent has written them.
   tl::expected<ScopesRecord, PageFault> scopes() const;
   tl::expected<Notes, PageFault> notes() const;
+  // It is also empty if it is damaged, or another cluster's.
+  DoubtList doubts(const ScopesRecord& scopes) const;
   tl::expected<PageContents, PageFault> contents() const;
 
  private:

@@ -127,6 +127,12 @@ std::string page_path(const std::string& path) {
   return chosen != nullptr && *chosen != '\0' ? chosen : kDefaultPage;
 }
 
+DoubtList PageContents::all_doubts() const {
+  DoubtList all = doubts;
+  if (slot.doubtful.count > 0) all.add({slot.doubtful.from, slot.doubtful.to});
+  return all;
+}
+
 Result<PageContents> read_page(const std::string& path) {
   auto contents = PageView::open(path).and_then(&PageView::contents);
   if (!contents) return fail("{} {}", path, wording(contents.error()));
@@ -180,6 +186,7 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& 
   ScopesRecord named{scopes.cluster, scopes.ids};
   for (const Scope scope : kScopes)
     scopes.names[scope].copy(named.names[scope].data(), sizeof(ScopesRecord::Name) - 1);
+  named.lists_doubts = lists_doubts_ ? 1 : 0;
   named.checksum = checksum_of(named);
   // Before the slots, so that a reader who finds a new key in one can look it up.
   Twin<ScopesRecord>& twin = file_->at<PageLayout>()->second.scopes;
@@ -197,6 +204,16 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& 
     file_->at<PageLayout>()->second.held[scope].store(place.next_generation(), more);
     place.store(record);
   }
+}
+
+void PageWriter::publish_doubts(uint64_t cluster, const DoubtList& doubts) {
+  DoubtsRecord record{cluster, doubts.complete_since.value_or(ClusterTime{}),
+                      doubts.windows.size()};
+  check(record.count <= record.windows.size(), "the doubtful windows fit the page");
+  std::ranges::copy(doubts.windows, record.windows.begin());
+  record.checksum = checksum_of(record);
+  file_->at<PageLayout>()->second.doubts.store(record);
+  lists_doubts_ = true;
 }
 
 void PageWriter::publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset) {

@@ -9,6 +9,7 @@
 
 #include "common/base/bytes.h"
 #include "common/base/result.h"
+#include "common/time/doubt_list.h"
 #include "common/time/scope.h"
 #include "common/time/slot.h"
 #include "platform/clock/options.h"
@@ -45,6 +46,9 @@ struct PageContents {
   PageScopes scopes;
   PerScope<DelayedSlot> slots;
   std::optional<UtcOffset> utc;  // of the cluster's slot
+  DoubtList doubts;              // it may lack the slot's own window
+
+  DoubtList all_doubts() const;
 };
 
 // One consistent copy of each part, for tools. It is an error if no agent has written the page.
@@ -76,6 +80,8 @@ class PageWriter {
   // A few stores, and once a second a look at the clock source. Publish again whenever the
   // oscillator changes.
   void publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots);
+  // Before the first slots, and before those whose doubtful window replaces another.
+  void publish_doubts(uint64_t cluster, const DoubtList& doubts);
   // It names its timescale and never goes wrong with age, so it needn't keep step with the slots.
   void publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset);
   // The sum of the wall clock's steps, after the slots that cover them.
@@ -92,6 +98,7 @@ class PageWriter {
   Bytes encoded_clock_;
   uint64_t clock_key_ = 0;
   bool steps_rose_ = true;  // since they last fell, as they may have under the last agent
+  bool lists_doubts_ = false;
   bool dropped_ = false;
 };
 

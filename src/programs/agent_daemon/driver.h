@@ -52,6 +52,7 @@ class AgentDriver {
   void step(bool receive);
   Instant read_clock();
   bool receive_batch(Outbox& out);
+  void publish_doubts(const DoubtfulWindow& latest);
   void publish_slot(const AgentReport& report, const Doubt& doubt);
   void close_doubt(const AgentReport& report);
   void renew_page();
@@ -77,6 +78,8 @@ class AgentDriver {
   PerScope<SlotChain> chains_;
   Baseline published_baseline_;
   DoubtfulWindow inherited_;
+  DoubtList doubts_;
+  std::optional<DoubtList> published_doubts_;
   ClusterTime doubt_closed_;  // where the agent ends its latest doubt
   ClusterTime doubt_lasted_;  // and where it ended for readers
   std::array<Sent, 16> sent_{};

@@ -32,6 +32,11 @@ struct WaitOptions : HostOptions {
   Duration timeout = 30s;
 };
 
+struct DoubtfulOptions : HostOptions {
+  std::string host;
+  Duration timeout = 60s;
+};
+
 struct HealthOptions : HostOptions {
   Duration limit = kPromisedHalfWidth;
   std::optional<Duration> wall_offset;
@@ -47,6 +52,7 @@ struct MetricsOptions {
 void run_now(const NowOptions& options);
 void run_wait(const WaitOptions& options);
 void run_why(const HostOptions& options);
+void run_doubtful(const DoubtfulOptions& options);
 void run_health(const HealthOptions& options);
 void run_metrics(const MetricsOptions& options);
 

@@ -101,6 +101,7 @@ Result<HostStates> inspect_scopes(const std::string& page) {
     state.span = read_span(page, argument_for(state));
     state.era = slot.era;
     state.doubtful = slot.doubtful;
+    state.doubts = contents.all_doubts().in_scope(scope);
     if (state.now && slot.era.id != 0) state.age = *state.now - slot.estimate.as_of;
   }
   return states;

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "common/base/result.h"
-#include "common/time/slot.h"
+#include "common/time/doubt_list.h"
 #include "library/reader/c_types.h"
 #include "protocol/agent/report.h"
 #include "tools/admin/view.h"
@@ -28,8 +28,9 @@ struct HostState {
   std::string scope_name;  // "cluster", or the site's or the region's
   Result<Span> span;       // or why the read was refused
   AgentReport report;
-  Era era;  // id 0: the page holds no span
-  DoubtfulWindow doubtful;
+  Era era;                  // id 0: the page holds no span
+  DoubtfulWindow doubtful;  // the latest
+  DoubtList doubts;
   std::optional<LocalTime> now;  // absent if the clocks have left the page's oscillator
   std::optional<Duration> age;   // of the published span
   std::optional<std::string> unused_vmclock;

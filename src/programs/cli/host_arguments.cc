@@ -61,6 +61,22 @@ void add_why(CLI::App& app) {
   add_json_flag(command, options.json);
 }
 
+void add_doubtful(CLI::App& app) {
+  auto [command, options] = add_command(
+      app, run_doubtful,
+      {kGroup, "doubtful", "List this host's doubtful windows and clear times, for `order`",
+       R"(It prints JSON Lines for `spanclock order --doubtful`. First it waits until the agent has
+synced three times, which tests all earlier reads. Exits 3 on a timeout.
+The list starts anew at a reboot, so save it before each.)"});
+  const auto named = [](const std::string& text) { return text.empty() ? "give a name" : ""; };
+  add_value(command, "--host", "NAME", options.host, "What the ledger calls this host")
+      ->required()
+      ->check(named, "");
+  add_page(command, options.page);
+  add_scope(command, options.scope);
+  add_duration(command, "--timeout", options.timeout, 1s, "Give up after this long");
+}
+
 void add_health(CLI::App& app) {
   auto [command, options] =
       add_command(app, run_health,
@@ -96,7 +112,8 @@ void add_metrics(CLI::App& app) {
 }  // namespace
 
 void add_host_commands(CLI::App& app) {
-  for (const auto add : {add_now, add_wait, add_why, add_health, add_metrics}) add(app);
+  for (const auto add : {add_now, add_wait, add_why, add_doubtful, add_health, add_metrics})
+    add(app);
 }
 
 }  // namespace sc::cli

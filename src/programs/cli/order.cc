@@ -45,18 +45,22 @@ void run_order(const OrderOptions& options) {
     print(options.json ? ledger::to_json(answer) : ledger::to_text(answer));
   };
   Verdict verdict{};
+  bool unlisted = false;  // such an event could hide a contradiction
   if (options.pair) {
     const auto claim =
         or_reject(ledger::check_pair(input, options.pair->first, options.pair->second));
     show(claim);
     verdict = claim.verdict;
+    unlisted = claim.any_is(ledger::Trust::unlisted);
   } else {
     const auto findings = or_reject(ledger::check_order(input));
     show(findings);
     verdict = findings.verdict();
+    unlisted = findings.unlisted > 0;
   }
   if (verdict == Verdict::contradicted) throw Stop(ExitCode::failed);
-  if (verdict == Verdict::unrelated || (verdict == Verdict::unproved && !options.allow_unproved))
+  if (verdict == Verdict::unrelated ||
+      (verdict == Verdict::unproved && (unlisted || !options.allow_unproved)))
     throw Stop(ExitCode::unavailable);
 }
 
@@ -104,9 +108,9 @@ void add_order_command(CLI::App& app) {
       ->check(CLI::IsMember(kBys))
       ->excludes(pair);
   command.add_flag("--allow-unproved", options.allow_unproved,
-                   "Exit 0 unless contradicted or unrelated");
+                   "Exit 0 unless contradicted, unrelated or outside a --doubtful list");
   add_value(command, "--doubtful", "FILE", input.doubtful_paths,
-            "Hosts' doubtful windows: host, from_ns, to_ns")
+            "What `spanclock doubtful` printed on every host")
       ->allow_extra_args(false);
   add_value(command, "--examples", "N", input.examples,
             "Show this many claims of each kind that failed")

@@ -51,6 +51,11 @@ Json utc_json(const HostState& state) {
   return json;
 }
 
+Json window_json(const Span& window) {
+  return {{"from_ns", window.earliest.time_since_epoch().count()},
+          {"to_ns", window.latest.time_since_epoch().count()}};
+}
+
 Json why_json(const HostState& state, const HostStates& all) {
   const Explanation why = explain(state);
   const auto sources =
@@ -71,6 +76,7 @@ Json why_json(const HostState& state, const HostStates& all) {
           {"other_site", state.report.other_site != 0},
           {"parts", state.span ? parts_json(state.parts()) : Json()},
           {"sources", sources},
+          {"doubtful_windows", mapped(state.doubts.windows, window_json)},
           {"doubtful", doubt.count == 0 ? Json()
                                         : Json{{"count", doubt.count},
                                                {"from_ns", doubt.from.time_since_epoch().count()},
@@ -99,15 +105,13 @@ std::string summary_text(const HostState& state) {
   }
   if (state.report.other_site != 0) rows.push_back({"note", "its time comes from another site"});
   for (const std::string& warning : state.warnings()) rows.push_back({"WARNING", warning});
-  if (const DoubtfulWindow& doubt = state.doubtful; doubt.count > 0) {
+  if (!state.doubts.windows.empty()) {
     rows.push_back(
-        {"DOUBTFUL",
-         fmt::format(
-             "this host's clocks have jumped {} time(s). After the latest, stamps that touch",
-             doubt.count)});
-    rows.push_back(
-        {"", fmt::format("{} to {} may be wrong", date_text(doubt.from), date_text(doubt.to))});
+        {"DOUBTFUL", fmt::format("this host's clocks have jumped {} time(s). Stamps that touch",
+                                 state.doubtful.count)});
   }
+  for (const auto& [from, to] : state.doubts.windows)
+    rows.push_back({"", fmt::format("{} to {} may be wrong", date_text(from), date_text(to))});
   return table_text(rows);
 }
 

@@ -1,7 +1,10 @@
 #pragma once
 
-// Hosts' doubtful windows. A span that touches one of its host's may be wrong, but if it is, it was
-// read within the window. So it is widened to cover the window, and then judged like any other.
+// Hosts' doubtful windows, and the times that they list as clear.
+//
+// A span that touches one of its host's windows may be wrong, but if it is, it was read within the
+// window. So it is widened to cover the window, and then judged like any other. A span outside its
+// host's list may touch a window that nobody has told of, so it could have been read at any time.
 
 #include <atomic>
 #include <map>
@@ -15,26 +18,32 @@ namespace sc::ledger {
 
 class Doubts {
  public:
-  void add(std::string_view host, Edges window);
-  bool empty() const { return hosts_.empty(); }
+  void add_window(std::string_view host, Edges window);
+  void add_clear(std::string_view host, Edges time);
+  // After the last of those. Until then, no stamp is in doubt.
+  void close();
+  bool in_use() const { return closed_; }
 
   // A doubtful stamp keeps only its widest scope, since a window holds for one. A commit stamp is
   // the latest edge of a span that may have reached further back.
   void widen(std::string_view host, bool commit_stamp, Stamp& stamp) const;
 
-  // A host that has a window, but that `widen` was never asked about.
+  // A host that has windows alone, and that `widen` was never asked about.
   std::optional<std::string> unmatched_host() const;
 
  private:
-  // Each window's earliest edge by its latest. Windows that touch are joined.
-  using Windows = std::map<int64_t, int64_t>;
-  static void join(Windows& windows, Edges window);
+  // Each range's earliest edge by its latest. Ranges with no time between them are joined.
+  using Ranges = std::map<int64_t, int64_t>;
+  static void join(Ranges& ranges, Edges range);
+  static bool covers(const Ranges& ranges, Edges span);
 
   struct Host {
-    Windows in_cluster;
+    Ranges in_cluster;
     // A window doesn't say which scope it is from, and a narrower scope's time may be a whole span
     // from the cluster's.
-    Windows in_narrower_scope;
+    Ranges in_narrower_scope;
+    Ranges clear;
+    Ranges listed;  // the clear times, and the windows that adjoin them
     mutable std::atomic<bool> matched = false;
   };
   struct LessInAnyCase {
@@ -43,6 +52,7 @@ class Doubts {
   };
 
   std::map<std::string, Host, LessInAnyCase> hosts_;
+  bool closed_ = false;
 };
 
 }  // namespace sc::ledger

@@ -54,20 +54,11 @@ Result<int64_t> parse_integer(std::string_view name, std::string_view text) {
   return fail("{} is {}, but must be a whole number in plain digits", name, shown(text));
 }
 
-Result<int64_t> parse_commit_stamp(std::string_view name, std::string_view text) {
-  if (const auto time = time_of_id(text)) return *time;
-  return parse_integer(name, text).map_error([](const std::string& error) {
-    return error + ". An id from spanclock_next_id will do too, as text or as a UUID";
-  });
-}
-
-}  // namespace
-
-std::optional<int64_t> time_of_id(std::string_view text) {
+std::optional<spanclock_id> id_in(std::string_view text) {
   spanclock_id id{};
   if (std::array<char, SPANCLOCK_ID_TEXT_SIZE> form{}; text.size() == form.size() - 1) {
     text.copy(form.data(), text.size());
-    if (spanclock_id_from_text(form.data(), &id) == SPANCLOCK_OK) return id.time_ns;
+    if (spanclock_id_from_text(form.data(), &id) == SPANCLOCK_OK) return id;
   }
   std::array<uint8_t, SPANCLOCK_UUID_SIZE> uuid{};
   size_t size = 0;
@@ -75,8 +66,15 @@ std::optional<int64_t> time_of_id(std::string_view text) {
       sodium_hex2bin(uuid.data(), uuid.size(), text.data(), text.size(), "-", &size, nullptr) ==
           0 &&
       size == uuid.size() && spanclock_id_from_uuid(uuid.data(), &id) == SPANCLOCK_OK)
-    return id.time_ns;
+    return id;
   return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<int64_t> time_of_id(std::string_view text) {
+  const auto id = id_in(text);
+  return id ? std::optional(id->time_ns) : std::nullopt;
 }
 
 std::string_view take_line(std::string_view& text) {
@@ -125,15 +123,27 @@ void EventBuilder::start(Location place) {
   event_.stamp = {.place = place};
   event_.after.clear();
   given_ = 0;
+  unique_ = Stamp::kNoUnique;
+}
+
+Result<> EventBuilder::set_commit_stamp(std::string_view text) {
+  const auto id = id_in(text);
+  const auto time = id ? Result<int64_t>(id->time_ns) : parse_integer(names()[kStamp], text);
+  if (!time)
+    return fail("{}. An id from spanclock_next_id will do too, as text or as a UUID", time.error());
+  integers_[kStamp] = *time;
+  unique_ = id ? id->unique : Stamp::kNoUnique;
+  return {};
 }
 
 Result<> EventBuilder::set(Field field, std::string_view text) {
   text = trimmed(text);
   if (text.empty()) return {};
   for (; field != kOther; field = namesakes_[field]) {
-    if (holds_integer(field))
-      integers_[field] =
-          TRY((field == kStamp ? parse_commit_stamp : parse_integer)(names()[field], text));
+    if (field == kStamp)
+      TRY(set_commit_stamp(text));
+    else if (holds_integer(field))
+      integers_[field] = TRY(parse_integer(names()[field], text));
     if (field == kAfter) event_.after.push_back(text);
     texts_[field] = text;
     given_ |= 1U << field;
@@ -143,6 +153,7 @@ Result<> EventBuilder::set(Field field, std::string_view text) {
 
 void EventBuilder::set_integer(Field field, int64_t value) {
   integers_[field] = value;
+  if (field == kStamp) unique_ = Stamp::kNoUnique;
   given_ |= 1U << field;
 }
 
@@ -232,9 +243,10 @@ Result<const Event*> EventBuilder::finish() {
   TRY(add_narrower_span(Scope::region, kRegion, timescales));
   TRY(add_narrower_span(Scope::site, kSite, timescales));
   event_.stamp.origin = TRY(origins_.origin(timescales));
-  if (has(kStamp)) event_.commit_stamp = {integers_[kStamp], event_.stamp.origin[scope]};
+  if (has(kStamp)) event_.commit_stamp = {integers_[kStamp], event_.stamp.origin[scope], unique_};
+  if (names()[kEarliest].empty()) event_.stamp.unique = unique_;
 
-  if (schema_->doubts.empty()) return &event_;
+  if (!schema_->doubts.in_use()) return &event_;
   if (event_.host.empty())
     return fail("this event has no {}, so the doubtful windows can't be applied", names()[kHost]);
   schema_->doubts.widen(event_.host, names()[kEarliest].empty(), event_.stamp);

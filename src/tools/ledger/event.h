@@ -87,6 +87,7 @@ struct Schema {
 struct CommitStamp {
   int64_t time = 0;
   uint16_t timescale = 0;  // its number
+  uint64_t unique = Stamp::kNoUnique;
 
   bool operator==(const CommitStamp&) const = default;
 };
@@ -110,7 +111,7 @@ class EventBuilder {
   const FieldNames& names() const { return schema_->names; }
   // Whether a verdict can depend on this field.
   bool decides(Field field) const {
-    return field != kOther && (field != kHost || !schema_->doubts.empty());
+    return field != kOther && (field != kHost || schema_->doubts.in_use());
   }
   void start(Location place);
   // Sets the later fields of the same name too. Blank text counts as a missing field.
@@ -134,6 +135,7 @@ class EventBuilder {
 
   bool has(Field field) const { return (given_ >> field & 1U) != 0; }
   bool has_span(SpanFields fields) const;
+  Result<> set_commit_stamp(std::string_view text);
   Result<> check_timescale_is_plain() const;
   Result<> take_edges_from_stamp();
   Result<> add_span(Scope scope, SpanFields fields, OriginNames& timescales);
@@ -146,6 +148,7 @@ class EventBuilder {
   Event event_;
   unsigned given_ = 0;  // a bit for each field
   std::array<int64_t, kOther> integers_{};
+  uint64_t unique_ = Stamp::kNoUnique;  // of the commit stamp
   std::array<std::string_view, kOther> texts_;
 };
 

@@ -135,10 +135,13 @@ Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& i
     while (const auto block = next_block(buffer->data())) {
       uint64_t taken = 0;
       uint64_t doubtful = 0;
+      uint64_t unlisted = 0;
+      std::optional<Stamp> first_unlisted;
       bool timescale = false;
       const auto parsed = parser.parse(*block, [&](const Event& event) {
         ++taken;
-        doubtful += event.stamp.doubtful ? 1 : 0;
+        doubtful += event.stamp.trust == Trust::doubtful ? 1 : 0;
+        if (event.stamp.trust == Trust::unlisted && unlisted++ == 0) first_unlisted = event.stamp;
         timescale |= event.names_timescale;
         return take(worker, event);
       });
@@ -146,6 +149,9 @@ Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& i
       std::unique_lock lock(finishing);
       events += taken;
       doubtful_ += doubtful;
+      unlisted_ += unlisted;
+      if (first_unlisted && (!first_unlisted_ || first_unlisted->place < first_unlisted_->place))
+        first_unlisted_ = first_unlisted;
       any_timescale |= timescale;
       if (!in_turn) continue;
       turn_passed.wait(lock, [&] { return error || turn == block->index; });
@@ -185,7 +191,7 @@ Mention Input::mention(const Stamp& stamp, std::optional<Scope> scope) const {
                   .earliest = stamp.spans[shown].earliest,
                   .latest = stamp.spans[shown].latest,
                   .timescale = schema_.timescales.name(stamp.origin[shown]),
-                  .doubtful = stamp.doubtful};
+                  .trust = stamp.trust};
 
   std::string text = extent.kept;
   text.resize(extent.size + kPadding);

@@ -24,7 +24,7 @@ struct Mention {
   int64_t earliest = 0;
   int64_t latest = 0;
   std::string timescale;  // of that span; empty if the ledger names none
-  bool doubtful = false;  // the span has been widened over a doubtful window
+  Trust trust = Trust::sound;
 };
 
 class Input {
@@ -45,6 +45,9 @@ class Input {
 
   // How many of the scanned events touched a doubtful window.
   uint64_t doubtful() const { return doubtful_; }
+  // How many lay outside their host's list, and the first of those.
+  uint64_t unlisted() const { return unlisted_; }
+  const std::optional<Stamp>& first_unlisted() const { return first_unlisted_; }
 
   // With its span in that scope, or else in its widest. From any thread, but not during a scan.
   Mention mention(const Stamp& stamp, std::optional<Scope> scope = {}) const;
@@ -71,6 +74,8 @@ class Input {
 
   Schema schema_;
   uint64_t doubtful_ = 0;
+  uint64_t unlisted_ = 0;
+  std::optional<Stamp> first_unlisted_;
   std::vector<Source> sources_;
   std::deque<Extent> extents_;
   uint32_t next_block_ = 0;

@@ -229,22 +229,35 @@ FieldNames without_spans(FieldNames names) {
 
 Verdict judge_serial(const CommitStamp& first, const CommitStamp& second) {
   if (first.timescale != second.timescale) return Verdict::unrelated;
-  return judge(Edges{first.time, first.time}, Edges{second.time, second.time});
+  const auto instant = [](const CommitStamp& stamp) {
+    return Stamp{.spans = {{Edges{stamp.time, stamp.time}}}, .unique = stamp.unique};
+  };
+  return judge(instant(first), instant(second), Scope::cluster);
 }
 
 Result<Doubts> read_doubts(const Options& options) {
   if (std::ranges::count(options.paths, "-") + std::ranges::count(options.doubtful_paths, "-") > 1)
     return fail("standard input is needed twice, but can be read only once");
   Doubts doubts;
-  Input input(options.doubtful_paths, {"", "host", "from_ns", "to_ns"});
-  const auto read = input.scan(1, [&](unsigned /*worker*/, const Event& window) -> Result<> {
-    if (window.host.empty()) return fail("this window has no host");
-    doubts.add(window.host, window.stamp.spans.cluster());
+  if (options.doubtful_paths.empty()) return doubts;
+  Input input(options.doubtful_paths, {"kind", "host", "from_ns", "to_ns"});
+  const auto read = input.scan(1, [&](unsigned /*worker*/, const Event& record) -> Result<> {
+    const std::string_view kind = record.id;
+    if (record.host.empty()) return fail("this window has no host");
+    if (kind == "clear")
+      doubts.add_clear(record.host, record.stamp.spans.cluster());
+    else if (kind == "doubtful" || kind.empty())
+      doubts.add_window(record.host, record.stamp.spans.cluster());
+    else
+      return fail("kind is {}, but must be clear or doubtful", shown(kind));
     return {};
   });
   if (!read)
-    return fail("{}\nEach record of a --doubtful file has the fields host, from_ns and to_ns",
-                read.error());
+    return fail(
+        "{}\nEach record of a --doubtful file has the fields host, kind, from_ns and to_ns, as "
+        "`spanclock doubtful` prints them",
+        read.error());
+  doubts.close();
   return doubts;
 }
 
@@ -270,7 +283,9 @@ Result<Findings> check_order(const Options& options) {
                     .unrelated = score.count(Verdict::unrelated),
                     .contradicted = score.count(Verdict::contradicted),
                     .doubtful = input.doubtful(),
+                    .unlisted = input.unlisted(),
                     .neighbours = score.neighbours()};
+  if (const auto& stamp = input.first_unlisted()) findings.first_unlisted = input.mention(*stamp);
   for (const auto& pair : score.examples()) findings.examples.push_back(claim_of(pair, input));
   if (findings.neighbours.pairs > 0) return findings;
   if (events == 0) return fail("the ledger has no events");

@@ -26,7 +26,7 @@ enum class By : uint8_t {
 struct Options {
   std::vector<std::string> paths;  // "-" is standard input
   FieldNames names = usual_field_names();
-  std::vector<std::string> doubtful_paths;  // ledgers of windows: a host and a span in each record
+  std::vector<std::string> doubtful_paths;  // hosts' lists of windows and clear times
   std::optional<By> by;                     // nothing: the first of the three that the ledger has
   size_t examples = 5;                      // of each kind
   unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
@@ -42,6 +42,10 @@ struct Claim {
   std::optional<Scope> scope;  // that decided
   // For a pair with commit stamps, the verdict on their serial order. `verdict` is on the real one.
   std::optional<Verdict> serial;
+
+  bool any_is(Trust trust) const {
+    return second.trust == trust || (first && first->trust == trust);
+  }
 };
 
 struct Findings {
@@ -53,7 +57,9 @@ struct Findings {
   uint64_t unproved = 0;
   uint64_t unrelated = 0;
   uint64_t contradicted = 0;
-  uint64_t doubtful = 0;  // events
+  uint64_t doubtful = 0;  // these two count events
+  uint64_t unlisted = 0;
+  std::optional<Mention> first_unlisted;
   Neighbours neighbours;
   std::vector<Claim> examples;  // the first claims of each verdict, from the worst to `unproved`
 

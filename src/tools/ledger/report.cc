@@ -20,6 +20,10 @@ constexpr Words kScopeWords{"cluster", "region", "site"};
 constexpr Words kBys{"seq", "after", "file"};
 constexpr Words kBysInFull{"by sequence number", "by their references",
                            "by the order of lines within each file"};
+constexpr std::string_view kUnlistedReason = "a host's list of doubtful windows may be incomplete";
+constexpr std::string_view kUnlistedRemedy =
+    "Give --doubtful what `spanclock doubtful` prints on each host, after its last event and\n"
+    "before each of its reboots.\n";
 
 std::string_view word(const Words& words, auto choice) {
   return words[static_cast<size_t>(choice)];
@@ -36,20 +40,23 @@ std::string line_of(const Mention& event) {
   if (!event.host.empty()) text += " on " + shown(event.host);
   if (event.seq) text += fmt::format("  seq {}", *event.seq);
   if (event.commit_stamp) text += fmt::format("  stamp {}", *event.commit_stamp);
+  if (event.trust == Trust::unlisted) return text + "  outside its host's list\n";
   text += fmt::format("  [{}, {}]", event.earliest, event.latest);
   if (!event.timescale.empty()) text += " in " + shown(event.timescale);
-  return text + (event.doubtful ? ", widened over a doubtful window\n" : "\n");
+  return text + (event.trust == Trust::doubtful ? ", widened over a doubtful window\n" : "\n");
 }
 
 std::string reason_of(const Claim& claim, bool serial) {
   const std::string distance = milliseconds(claim.distance_ns);
   if (claim.verdict == Verdict::unrelated) return "they share no timescale";
+  if (claim.any_is(Trust::unlisted)) return std::string(kUnlistedReason);
+  if (claim.verdict == Verdict::contradicted && claim.distance_ns == 0)
+    return "the second id has the same time and a lower `unique`";
   if (claim.verdict == Verdict::contradicted)
     return serial ? fmt::format("the second's stamp is {} below the first's", distance)
                   : fmt::format("the second came at least {} before the first", distance);
   if (!serial) return "the spans overlap by " + distance;
-  return claim.first->doubtful || claim.second.doubtful ? "a stamp is doubtful"
-                                                        : "the stamps have the same time";
+  return claim.any_is(Trust::doubtful) ? "a stamp is doubtful" : "the stamps have the same time";
 }
 
 std::string example_of(const Claim& claim, bool serial) {
@@ -69,7 +76,8 @@ Json json_of(const Mention& event) {
   json["earliest_ns"] = event.earliest;
   json["latest_ns"] = event.latest;
   if (!event.timescale.empty()) json["timescale"] = event.timescale;
-  if (event.doubtful) json["doubtful"] = true;
+  if (event.trust == Trust::doubtful) json["doubtful"] = true;
+  if (event.trust == Trust::unlisted) json["unlisted"] = true;
   return json;
 }
 
@@ -126,6 +134,10 @@ std::string to_text(const Findings& findings) {
                       findings.files == 1 ? "" : "s", word(kBysInFull, findings.by));
   if (findings.doubtful > 0)
     text += fmt::format("Doubtful: {} of them, whose spans were widened.\n", findings.doubtful);
+  if (findings.first_unlisted)
+    text += fmt::format("Unlisted: {} of them prove nothing, since {}. The first is\n{}{}",
+                        findings.unlisted, kUnlistedReason, line_of(*findings.first_unlisted),
+                        kUnlistedRemedy);
   text += line_of(findings.neighbours);
   text +=
       fmt::format("Claims: {} proved, {} unproved, {} contradicted{}.\n", findings.proved,
@@ -153,6 +165,7 @@ std::string to_json(const Findings& findings) {
                  {"contradicted", findings.contradicted},
                  {"unrelated", findings.unrelated},
                  {"doubtful", findings.doubtful},
+                 {"unlisted", findings.unlisted},
                  {"neighbours", json_of(findings.neighbours)},
                  {"examples", examples}});
 }
@@ -165,12 +178,15 @@ std::string to_text(const Claim& pair) {
     reason = (pair.serial ? "the times at which they may have been stamped overlap by "
                           : "the spans overlap by ") +
              distance;
+  const bool unlisted = pair.any_is(Trust::unlisted);
+  if (unlisted) reason = kUnlistedReason;
   if (pair.verdict == Verdict::unrelated) reason = "they share no timescale";
   std::string text = fmt::format("{}: {}\n", order, reason);
   if (pair.serial)
     text += fmt::format("In the serial order, {}. That alone is no evidence of which came first.\n",
                         word(kSerialReasons, *pair.serial));
-  return text + line_of(*pair.first) + line_of(pair.second);
+  text += line_of(*pair.first) + line_of(pair.second);
+  return unlisted ? text.append(kUnlistedRemedy) : text;
 }
 
 std::string to_json(const Claim& pair) { return dumped(json_of(pair, "order", kOrders)); }

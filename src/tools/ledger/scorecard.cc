@@ -50,11 +50,10 @@ void Chain::add(const Stamp& stamp, Scorecard& score) {
   for (const Group& group : groups_) {
     const auto hardest = [&](Scope scope) -> const Stamp& {
       const auto& [starts_last, ends_last] = group.extremes[scope];
-      return stamp.spans[scope].latest < starts_last.spans[scope].earliest ? starts_last
-                                                                           : ends_last;
+      return stamp.end(scope) < starts_last.start(scope) ? starts_last : ends_last;
     };
     const Ruling ruling = judge_in_shared_scopes(group.origin, stamp.origin, [&](Scope scope) {
-      return judge(hardest(scope).spans[scope], stamp.spans[scope]);
+      return judge(hardest(scope), stamp, scope);
     });
     if (ruling.verdict <= worst.verdict) continue;
     worst = ruling;
@@ -78,9 +77,8 @@ void Chain::remember(const Stamp& stamp) {
   for (const Scope scope : kScopes) {
     if (stamp.origin[scope] == 0) continue;
     auto& [starts_last, ends_last] = group->extremes[scope];
-    const Edges& span = stamp.spans[scope];
-    if (span.earliest >= starts_last.spans[scope].earliest) starts_last = stamp;
-    if (span.latest >= ends_last.spans[scope].latest) ends_last = stamp;
+    if (stamp.start(scope) >= starts_last.start(scope)) starts_last = stamp;
+    if (stamp.end(scope) >= ends_last.end(scope)) ends_last = stamp;
   }
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "common/time/scope.h"
 
@@ -39,14 +40,31 @@ constexpr int64_t earliest_behind(int64_t commit_stamp) {
 // For each scope, the number of the timescale that an event has a span in, or 0 if it has none.
 using Origin = PerScope<uint16_t>;
 
+// What its host's list of doubtful windows has made of a stamp.
+enum class Trust : uint8_t {
+  sound,
+  doubtful,  // its span has been widened over a window
+  unlisted,  // the list may lack a window there, so its span has been widened over all time
+};
+
+// An edge. Ids that share a time are in the order of their `unique`.
+using Position = std::pair<int64_t, uint64_t>;
+
 struct Stamp {
+  static constexpr uint64_t kNoUnique = UINT64_MAX;  // above that of any id
+
   PerScope<Edges> spans;  // zeros where `origin` has 0
   Origin origin;
-  bool doubtful = false;  // its span has been widened over a doubtful window
+  Trust trust = Trust::sound;
   Location place;
+  uint64_t unique = kNoUnique;  // of an id that is judged by its serial order
 
+  Position start(Scope scope) const {
+    return {spans[scope].earliest, unique == kNoUnique ? 0 : unique};
+  }
+  Position end(Scope scope) const { return {spans[scope].latest, unique}; }
   bool same_spans(const Stamp& other) const {
-    return origin == other.origin && spans == other.spans;
+    return origin == other.origin && spans == other.spans && unique == other.unique;
   }
   Scope widest_scope() const {
     if (origin.cluster() != 0) return Scope::cluster;
@@ -59,9 +77,9 @@ enum class Verdict : uint8_t { proved, unproved, unrelated, contradicted };
 inline constexpr size_t kVerdicts = 4;
 
 // Judges the claim that `first` came before `second`.
-inline Verdict judge(const Edges& first, const Edges& second) {
-  if (first.latest < second.earliest) return Verdict::proved;
-  return second.latest < first.earliest ? Verdict::contradicted : Verdict::unproved;
+inline Verdict judge(const Stamp& first, const Stamp& second, Scope scope) {
+  if (first.end(scope) < second.start(scope)) return Verdict::proved;
+  return second.end(scope) < first.start(scope) ? Verdict::contradicted : Verdict::unproved;
 }
 
 struct Ruling {
@@ -83,9 +101,8 @@ Ruling judge_in_shared_scopes(const Origin& a, const Origin& b, const auto& judg
 }
 
 inline Ruling judge(const Stamp& first, const Stamp& second) {
-  return judge_in_shared_scopes(first.origin, second.origin, [&](Scope scope) {
-    return judge(first.spans[scope], second.spans[scope]);
-  });
+  return judge_in_shared_scopes(first.origin, second.origin,
+                                [&](Scope scope) { return judge(first, second, scope); });
 }
 
 }  // namespace sc::ledger

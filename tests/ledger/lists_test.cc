@@ -1,0 +1,82 @@
+// A list of doubtful windows that may be incomplete proves nothing.
+
+#include "fixture.h"
+#include "tools/ledger/report.h"
+
+namespace sc::ledger {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+class Lists : public LedgerFiles {
+ protected:
+  void set_list(std::string_view rows) {
+    options.doubtful_paths = {folder + "/list"};
+    std::ofstream(options.doubtful_paths[0]) << "host,kind,from_ns,to_ns\n" << rows;
+  }
+  // The host `sure` stamps at 0, and then `h` does.
+  std::string outcome_at(int64_t earliest, int64_t latest, std::string_view rows) {
+    set_list(fmt::format("sure,clear,-9,9\n{}", rows));
+    return outcome_of(
+        fmt::format("id,host,earliest_ns,latest_ns\na,sure,0,0\nb,h,{},{}\n", earliest, latest));
+  }
+};
+
+TEST_F(Lists, AStampCountsOnlyWhollyInsideItsHostsList) {
+  constexpr std::string_view kList = "h,clear,100,199\nh,doubtful,200,299\nh,clear,300,399\n";
+  EXPECT_EQ(outcome_at(100, 399, kList), "1/0/0");
+  EXPECT_EQ(outcome_at(250, 260, kList), "1/0/0");
+  EXPECT_EQ(findings.doubtful, 1);
+  EXPECT_EQ(findings.unlisted, 0);
+  EXPECT_EQ(outcome_at(99, 101, kList), "0/1/0");
+  EXPECT_EQ(outcome_at(398, 400, kList), "0/1/0");
+  EXPECT_EQ(findings.unlisted, 1);
+  EXPECT_THAT(to_text(findings), AllOf(HasSubstr("Unlisted: 1 of them"), HasSubstr("\"h\"")));
+  EXPECT_THAT(to_json(findings), HasSubstr(R"("unlisted":1)"));
+  EXPECT_THAT(to_json(check_pair(options, "a", "b").value()),
+              AllOf(HasSubstr(R"("order":"uncertain")"), HasSubstr(R"("unlisted":true)")));
+}
+
+TEST_F(Lists, WhatIsMissingOnlyTakesProofsAway) {
+  for (const std::string_view rows :
+       {"",                                       // the host didn't answer
+        "h,,200,299\n",                           // the latest window alone
+        "h,clear,100,199\nh,clear,300,399\n",     // a lost line, or a reboot
+        "h,clear,100,150\nh,doubtful,200,299\n",  // nor need this be the only one since
+        "hh,clear,0,999\n"}) {                    // misspelt
+    EXPECT_EQ(outcome_at(250, 260, rows), "0/1/0") << rows;
+  }
+  set_list("");
+  EXPECT_EQ(outcome(), "0/1/0");
+  EXPECT_EQ(findings.unlisted, 2);
+}
+
+TEST_F(Lists, ListsJoinAndAWindowOutweighsAClearTime) {
+  EXPECT_EQ(outcome_at(150, 260, "h,clear,100,199\nH,clear,200,299\n"), "1/0/0");
+  EXPECT_EQ(outcome_at(150, 160, "h,clear,0,199\nh,doubtful,0,155\n"), "0/1/0");
+  EXPECT_EQ(findings.doubtful, 1);
+}
+
+TEST_F(Lists, ACommitStampOrANarrowerScopeNeedsMoreOfTheList) {
+  set_list("h,clear,0,2000000000\n");
+  const auto in_site = [&](int64_t first, int64_t second) {
+    return outcome_of(
+        fmt::format("host,earliest_ns,latest_ns,site_earliest_ns,site_latest_ns,site_timescale\n"
+                    "h,,,{0},{0},s\nh,,,{1},{1},s\n",
+                    first, second));
+  };
+  EXPECT_EQ(in_site(500'000'000, 1'500'000'000), "1/0/0");
+  EXPECT_EQ(in_site(499'999'999, 1'500'000'000), "0/1/0");
+  EXPECT_EQ(in_site(500'000'000, 1'500'000'001), "0/1/0");
+  options.names[kStamp] = "stamp";
+  EXPECT_EQ(outcome_of("host,stamp\nh,510000001\nh,2000000000\n"), "1/0/0");
+  EXPECT_EQ(outcome_of("host,stamp\nh,510000000\nh,2000000000\n"), "0/1/0");
+}
+
+TEST_F(Lists, AnUnknownKindIsRefused) {
+  EXPECT_THAT(outcome_at(1, 2, "h,clean,0,9\n"), HasSubstr("list:3: kind is \"clean\""));
+}
+
+}  // namespace
+}  // namespace sc::ledger
