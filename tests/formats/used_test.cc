@@ -13,7 +13,7 @@ namespace {
 
 class Used : public testing::TestWithParam<std::string> {
  protected:
-  Path file(const std::string& name) const { return sample(GetParam(), "used/" + name); }
+  static Path file(const std::string& name) { return sample(GetParam(), "used/" + name); }
 
   nlohmann::json status_ = nlohmann::json::parse(must(read_file(file("status.json"))));
   PageContents page_ = must(read_page(file("page")));

@@ -73,8 +73,9 @@ def build_reader(release: Path, program: Path) -> Path:
     """Against that release's header and library."""
     cache = (release.parent / "CMakeCache.txt").read_text()
     source = re.findall("^CMAKE_HOME_DIRECTORY:INTERNAL=(.*)", cache, re.MULTILINE)[0]
-    subprocess.run(["c++", "-std=c++20", "-O2", Path(__file__).with_name("reader.cc"), "-o", program,
-                    f"-I{source}/include", f"-L{release.parent}/lib", "-lspanclock"], check=True)
+    subprocess.run(["c++", "-std=c++20", "-O2", Path(__file__).with_name("reader.cc"),
+                    f"-I{source}/include", f"-L{release.parent}/lib", "-lspanclock", "-o", program],
+                   check=True)
     return program
 
 
@@ -146,9 +147,9 @@ class Nodes:
                      (region, relinked, region, host["page"])]
         with contextlib.ExitStack() as stack:
             files = [stack.enter_context(tempfile.TemporaryFile()) for _ in jobs]
-            readers = [subprocess.Popen([program, *job], stdout=file,
+            readers = [subprocess.Popen([program, kind, path], stdout=file,
                                         env={"LD_LIBRARY_PATH": release.parent / "lib"})
-                       for (_, (program, release), *job), file in zip(jobs, files)]
+                       for (_, (program, release), kind, path), file in zip(jobs, files)]
             try:
                 yield
                 expect(all(reader.poll() is None for reader in readers), "the readers run")

@@ -79,7 +79,8 @@ def change_while_mixed(nodes: Nodes) -> None:
         for release in (OLD, THIS):
             expect(nodes.ask(release, "settings", "show")["host_poll_ns"] == poll_ms * 10**6,
                    "both releases show the change")
-        expect_refusal(nodes, THIS, "upgrade it first", "settings", "set", "--feature-level", higher)
+        expect_refusal(nodes, THIS, "upgrade it first",
+                       "settings", "set", "--feature-level", higher)
 
 
 def roll_back_too_late(nodes: Nodes, name: str) -> None:
