@@ -55,6 +55,12 @@ struct Elapsed {
   std::optional<Duration> most;
 };
 
+// What an operator's word frees of the limits of all pins up to a horizon.
+struct Credit {
+  ClusterTime up_to;
+  Duration room{};
+};
+
 class Evidence {
  public:
   // Each report is from another server. The topology must outlive this.
@@ -63,6 +69,7 @@ class Evidence {
   const std::vector<Report>& reports() const { return reports_; }
   const Rates& rates() const { return rates_; }
   const Topology& topology() const { return *topology_; }
+  Credit credit() const { return credit_; }
   std::optional<size_t> report_on(OscillatorId oscillator) const;
 
   // Between the instants of two reports, given by their indexes.
@@ -92,6 +99,7 @@ class Evidence {
   std::vector<Report> reports_;
   Rates rates_;
   const Topology* topology_;
+  Credit credit_;
   std::vector<Node> nodes_;     // the reports' first, in their order
   std::vector<Duration> gaps_;  // lower bounds on the real time from one node to another
   std::vector<std::optional<Limit>> near_cluster_;  // for each report

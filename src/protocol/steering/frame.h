@@ -54,14 +54,14 @@ struct Row {
   Span pin;
   Bound own;                    // this pin, and the earlier ones on its oscillator
   std::optional<Bound> legacy;  // pins on oscillators that have no row any more
+  // The part of `legacy` that comes from frames after the frame's gap.
+  std::optional<Limit> since_gap;
   // The policy's notes, which the check never reads.
   Duration reserve{};  // the half-width when every site last reported
   Duration skew{};     // how far the center lies from where the links' midpoints put it
 
   bool operator==(const Row&) const = default;
-  void fields(auto& visit) {
-    visit(site, anchor, at, pin, own, legacy, retired<std::optional<Span>>(), reserve, skew);
-  }
+  void fields(auto& visit) { visit(site, anchor, at, pin, own, legacy, since_gap, reserve, skew); }
   bool valid() const {
     return plausible(at.ticks) && plausible(pin) && reserve >= 0ns && reserve < 24h &&
            std::chrono::abs(skew) < 24h;
@@ -90,6 +90,23 @@ struct Timeline {
 
 inline constexpr Duration kLongestHold = 10s;
 
+// The newest stretch in which frames may have been lost. Pins from before its end are *old*, and
+// the later ones *resumed*. The check allows for old pins right up to the end, so an operator who
+// knows that steering had stopped earlier can free the difference.
+struct SteeringGap {
+  ClusterTime known;  // the horizon of the last frame that the servers had
+  ClusterTime shown;  // that of the newest old frame that anyone has shown
+  // Old pins have been allowed for up to this time at least. No resumed pin's lower edge is lower.
+  ClusterTime allowed;
+  ClusterTime end;  // old frames have horizons up to this, and resumed ones above it
+
+  bool operator==(const SteeringGap&) const = default;
+  void fields(auto& visit) { visit(known, shown, allowed, end); }
+  bool valid() const {
+    return plausible(known) && plausible(shown) && plausible(allowed) && plausible(end);
+  }
+};
+
 struct Frame {
   Era era;
   // No valid time of any scope exceeds this until the last hold has ended. It rises with each
@@ -106,6 +123,10 @@ struct Frame {
   // never falls, and rises no faster than `raised_offset`, so that lost frames can be allowed for.
   Duration scope_offset{};
   bool has_every_scope = false;  // a scope without a timeline has never been pinned in this era
+  // Rows are complete without it, so a steerer of release 0.4.0 may drop it.
+  std::optional<SteeringGap> gap;
+  // Of an opened frame, and never sent: how much room every limit so far has left the old pins.
+  Duration credit{};
 
   const Timeline* timeline(Scope scope, ScopeId id) const;
   // Whether this frame made the row's pin.
@@ -118,7 +139,7 @@ struct Frame {
 
   void fields(auto& visit) {
     visit(era, horizon, saved_horizon, not_before, hold, anchors, timelines,
-          later(scope_offset, has_every_scope));
+          later(scope_offset, has_every_scope, gap));
   }
   bool valid() const {
     return plausible(horizon) && plausible(saved_horizon) && plausible(not_before) && hold >= 0ns &&

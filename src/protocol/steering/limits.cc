@@ -47,6 +47,11 @@ Limit tighter(const Limit& a, const Limit& b) {
           std::max(a.lowest_latest, b.lowest_latest)};
 }
 
+Duration parted(Duration unsteered, const Rates& rates) {
+  const RateRange& rate = rates.cluster_per_real;
+  return std::max(rate.fast.down(unsteered) - rate.slow.up(unsteered), 0ns);
+}
+
 Proofs::Proofs(const Timeline& line, const Evidence& evidence, size_t report)
     : line_(&line),
       evidence_(&evidence),
@@ -75,13 +80,11 @@ Limit Proofs::direct(const Row& row, const Bound& bound) const {
 // By a span, which contains every valid T. Its lower edge also shows how long ago the frames ended
 // that it derives from, and those up to `horizon`. C and F have been parting since.
 Limit Proofs::by_estimates(ClusterTime horizon) const {
-  const RateRange& rate = evidence_->rates().cluster_per_real;
   Limit best = kNothingProved;
   for (const Estimate& estimate : estimates_) {
     const ClusterTime last = std::max(horizon, estimate.basis);
-    const Duration unsteered = std::max(estimate.span.earliest - last, 0ns);
-    const Duration parted = std::max(rate.fast.down(unsteered) - rate.slow.up(unsteered), 0ns);
-    best = looser(best, {estimate.span.earliest + parted, estimate.span.latest - parted});
+    const Duration apart = parted(std::max(estimate.span.earliest - last, 0ns), evidence_->rates());
+    best = looser(best, {estimate.span.earliest + apart, estimate.span.latest - apart});
   }
   return best;
 }
@@ -104,8 +107,20 @@ Limit Proofs::by_cluster() const {
   return evidence_->near_cluster(report_).value_or(kNothingProved);
 }
 
+// By an operator's word on the frame's gap. Whatever allows for old pins up to its end leaves the
+// real ones the credit to spare. Not so `by_cluster`, whose limit has had the credit already.
+Limit Proofs::by_word(ClusterTime horizon) const {
+  const auto [end, credit] = evidence_->credit();
+  if (credit == 0ns || horizon > end) return kNothingProved;
+  Limit limit = looser(by_estimates(end), by_own_pin(end));
+  if (limit.highest_earliest != kNothingProved.highest_earliest) limit.highest_earliest += credit;
+  if (limit.lowest_latest != kNothingProved.lowest_latest) limit.lowest_latest -= credit;
+  return limit;
+}
+
 Bound Proofs::unknown_up_to(ClusterTime horizon) const {
-  return {looser(looser(by_estimates(horizon), by_own_pin(horizon)), by_cluster()), horizon};
+  const Limit unaided = looser(looser(by_estimates(horizon), by_own_pin(horizon)), by_cluster());
+  return {looser(unaided, by_word(horizon)), horizon};
 }
 
 Bound Proofs::moved(const Row& row, const Bound& bound) const {

@@ -13,6 +13,9 @@ namespace sc {
 // Two sets of pins: both count.
 Limit tighter(const Limit& a, const Limit& b);
 
+// How far the highest and lowest valid T part, at least, while no pin binds them.
+Duration parted(Duration unsteered, const Rates& rates);
+
 // The proofs that one report has against the pins of one timeline.
 class Proofs {
  public:
@@ -32,6 +35,7 @@ class Proofs {
   Limit by_estimates(ClusterTime horizon) const;
   Limit by_own_pin(ClusterTime horizon) const;
   Limit by_cluster() const;
+  Limit by_word(ClusterTime horizon) const;
 
   const Timeline* line_;
   const Evidence* evidence_;

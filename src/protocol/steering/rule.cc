@@ -5,12 +5,20 @@
 namespace sc {
 namespace {
 
-// So many fit the register's payload.
-constexpr size_t kMostRows = 360;
-
 void merge(std::optional<Bound>& into, const Bound& more) {
   into =
       into ? Bound{tighter(into->limit, more.limit), std::max(into->horizon, more.horizon)} : more;
+}
+
+void merge(std::optional<Limit>& into, const Limit& more) {
+  into = tighter(into.value_or(more), more);
+}
+
+// Hands the legacy of `row` to the new row that these proofs are for.
+void inherit(Row& heir, const Proofs& proofs, const Row& row) {
+  merge(heir.legacy, proofs.moved(row, *row.legacy));
+  if (row.since_gap)
+    merge(heir.since_gap, proofs.moved(row, {*row.since_gap, row.legacy->horizon}).limit);
 }
 
 Result<> check_pairs(const Evidence& evidence, const std::vector<Choice>& choices) {
@@ -49,8 +57,9 @@ Result<> check_pins(const Timeline& line, const Evidence& evidence,
 class Advance {
  public:
   Advance(const Timeline& last, const Evidence& evidence, const std::vector<Choice>& choices,
-          ClusterTime horizon)
+          ClusterTime horizon, const std::optional<SteeringGap>& gap)
       : last_(&last),
+        gap_end_(gap ? gap->end : ClusterTime::max()),
         topology_(&evidence.topology()),
         tolerated_(evidence.rates().held_per_tick.most(500ms) - 500ms),
         next_{last.scope, last.id, last.lost_until, {}, last.not_before} {
@@ -75,7 +84,7 @@ class Advance {
         return heir.site == row.site && !last_->row(heir.at.oscillator);
       };
       if (row.legacy && std::ranges::count(last_->rows, row.site, &Row::site) == 1)
-        bequeath(newcomer, [&](const Proofs& heir) { return heir.moved(row, *row.legacy); });
+        pass_on_legacy(row, newcomer);
       if (next_.row(row.at.oscillator)) continue;
       const auto nearby = [&](const Row& heir) {
         return heir.site == row.site && (crowded || !(held_open(heir) || blurs(row, heir)));
@@ -112,10 +121,11 @@ class Advance {
     if (!before->legacy) return row;
     // Once its holds have ended it loosens as fast as the row's own limit, and so never binds
     // again.
-    const Bound legacy = proofs.moved(*before, *before->legacy);
-    if (row.pin.earliest < legacy.horizon || tighter(row.own.limit, legacy.limit) != row.own.limit)
-      row.legacy = legacy;
-    return row;
+    Row heir = row;
+    inherit(heir, proofs, *before);
+    const bool binds = row.pin.earliest < heir.legacy->horizon ||
+                       tighter(row.own.limit, heir.legacy->limit) != row.own.limit;
+    return binds ? heir : row;
   }
 
   // Whether the holds up to `horizon` are over, and a sound oscillator is among the new rows
@@ -151,17 +161,27 @@ class Advance {
 
   void bequeath(const auto& chosen, const auto& bound_at) {
     for (size_t heir = 0; heir < proofs_.size(); ++heir) {
-      if (chosen(next_.rows[heir])) merge(next_.rows[heir].legacy, bound_at(proofs_[heir]));
+      Row& row = next_.rows[heir];
+      if (!chosen(row)) continue;
+      const Bound bound = bound_at(proofs_[heir]);
+      merge(row.legacy, bound);
+      if (bound.horizon > gap_end_) merge(row.since_gap, bound.limit);
+    }
+  }
+
+  void pass_on_legacy(const Row& row, const auto& chosen) {
+    for (size_t heir = 0; heir < proofs_.size(); ++heir) {
+      if (chosen(next_.rows[heir])) inherit(next_.rows[heir], proofs_[heir], row);
     }
   }
 
   void retire(const Row& row, const auto& chosen) {
     bequeath(chosen, [&](const Proofs& heir) { return heir.moved(row, row.own); });
-    if (row.legacy)
-      bequeath(chosen, [&](const Proofs& heir) { return heir.moved(row, *row.legacy); });
+    if (row.legacy) pass_on_legacy(row, chosen);
   }
 
   const Timeline* last_;
+  ClusterTime gap_end_;
   const Topology* topology_;
   Duration tolerated_;          // a loss that is slewed away in half a second
   Timeline next_;               // the new rows come first
@@ -171,9 +191,11 @@ class Advance {
 // Whether other servers would decode it.
 bool in_range(const Frame& frame) {
   const auto valid = [](const Row& row) {
-    return row.valid() && row.own.limit.valid() && (!row.legacy || row.legacy->limit.valid());
+    return row.valid() && row.own.limit.valid() && (!row.legacy || row.legacy->limit.valid()) &&
+           (!row.since_gap || row.since_gap->valid());
   };
-  return frame.valid() && std::ranges::all_of(frame.timelines, [&](const Timeline& line) {
+  return frame.valid() && (!frame.gap || frame.gap->valid()) &&
+         std::ranges::all_of(frame.timelines, [&](const Timeline& line) {
            return std::ranges::all_of(line.rows, valid);
          });
 }
@@ -191,6 +213,35 @@ bool near_cluster(const Choice& choice, const Plan& plan, Duration offset) {
          intersect(choice.pin.padded(offset), same->pin) == same->pin;
 }
 
+// Allows for any frames up to `until`.
+void open_gap(Frame& frame, ClusterTime until) {
+  const ClusterTime end = std::max(frame.horizon, until) + 1ns;
+  frame.scope_offset = raised_offset(frame, until);
+  frame.has_every_scope = false;
+  frame.gap = {.known = frame.horizon, .allowed = end, .end = end};
+  frame.horizon = end;
+  for (Timeline& line : frame.timelines) {
+    line.lost_until = end;
+    for (Row& row : line.rows) row.since_gap.reset();
+  }
+}
+
+// The highest and lowest valid T of the old pins parted from `steered_until` on, and the check has
+// made no use of that. It can for bounds that hold old pins alone. So those leave the legacies
+// that hold resumed pins too, and count as lost once more.
+void credit_gap(Frame& frame, ClusterTime steered_until) {
+  SteeringGap& gap = *frame.gap;
+  const Rates rates = frame.era.rates();
+  frame.credit = parted(rates.real_per_cluster.least(gap.allowed - steered_until), rates);
+  gap.allowed = steered_until;
+  for (Timeline& line : frame.timelines) {
+    line.lost_until = std::max(line.lost_until.value_or(gap.end), gap.end);
+    for (Row& row : line.rows) {
+      if (row.legacy && row.since_gap) row.legacy->limit = *row.since_gap;
+    }
+  }
+}
+
 }  // namespace
 
 Frame opened(History history, const std::vector<Report>& reports, const Topology& topology) {
@@ -199,11 +250,11 @@ Frame opened(History history, const std::vector<Report>& reports, const Topology
   if (!frame.timeline(Scope::cluster, kClusterScope))
     frame.timelines.push_back({Scope::cluster, kClusterScope});
   if (history.lost_until) {
-    frame.scope_offset = raised_offset(frame, *history.lost_until);
-    frame.has_every_scope = false;
-    frame.horizon = std::max(frame.horizon, *history.lost_until) + 1ns;
-    for (Timeline& line : frame.timelines) line.lost_until = frame.horizon;
+    open_gap(frame, *history.lost_until);
+  } else if (frame.gap && history.steered_until && *history.steered_until < frame.gap->allowed) {
+    credit_gap(frame, *history.steered_until);
   }
+  if (frame.gap) frame.gap->shown = std::max(frame.gap->shown, history.shown);
   if (Timeline& cluster = frame.timelines.front(); cluster.empty()) {
     cluster.not_before = frame.not_before;
     frame.has_every_scope = true;
@@ -232,6 +283,10 @@ Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan
   Frame next{last.era,        last.horizon + 1ns, last.saved_horizon,
              last.not_before, plan.hold,          plan.anchors};
   next.has_every_scope = last.has_every_scope;
+  next.gap = last.gap;
+  for (const Choice& choice : plan.timelines.front()) {
+    if (next.gap) next.gap->allowed = std::min(next.gap->allowed, choice.pin.earliest);
+  }
   const Duration offset = offset_in_force(last, plan.timelines.front());
   size_t rows = 0;
   for (size_t n = 0; n < last.timelines.size(); ++n) {
@@ -261,7 +316,7 @@ Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan
       continue;
     }
     next.timelines.push_back(
-        Advance(line, evidence, plan.timelines[n], next.horizon).finish(crowded));
+        Advance(line, evidence, plan.timelines[n], next.horizon, last.gap).finish(crowded));
   }
   if (!in_range(next)) return fail("the frame is out of range");
   return next;

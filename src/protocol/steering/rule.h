@@ -13,6 +13,9 @@
 
 namespace sc {
 
+// So many fit the register's payload.
+inline constexpr size_t kMostRows = 350;
+
 // All that is known of an era so far.
 struct History {
   Frame frame;
@@ -20,6 +23,10 @@ struct History {
   std::optional<ClusterTime> lost_until;
   // Above all reads of an earlier era.
   ClusterTime not_before;
+  // The horizon of the newest frame that anyone shows from before the end of the gap.
+  ClusterTime shown;
+  // An operator's word on the frame's own gap: the holds of all old pins had ended by this time.
+  std::optional<ClusterTime> steered_until;
 };
 
 // The frame to build on: it accounts for what was lost, and has a timeline for each scope of each
