@@ -1,4 +1,5 @@
 #include "sim/draft.h"
+#include "protocol/recovery/saved_horizon.h"
 
 #include <fmt/ranges.h>
 
@@ -190,7 +191,9 @@ const Shape::Site& Shape::site_with(int least, Dice& dice) const {
   return drawn.servers >= least ? drawn : *std::ranges::max_element(sites, {}, &Site::servers);
 }
 
-double Shape::era_wait() const { return 1.05 * (readable_s + to_seconds(kLongestHold)); }
+double Shape::era_wait() const {
+  return 1.05 * (readable_s + to_seconds(kLongestHold)) + to_seconds(SavedHorizon::kAhead);
+}
 
 // One that waits for a steerer must not spill into the calm.
 std::string fault_text(double at, double lasts, std::string_view action, const std::string& keys) {

@@ -10,6 +10,8 @@
 namespace sc::lab {
 namespace {
 
+std::string disk_keys(std::string_view fate) { return fmt::format("disk = \"{}\"\n", fate); }
+
 class Accident : Incident {
  public:
   using Incident::Incident;
@@ -39,8 +41,10 @@ class Accident : Incident {
   void reboot(double at, double lasts, const std::string& target, const std::string& more = "") {
     add(at, lasts, "kill", aim(target) + "reboot = true\n" + more);
   }
-  void vouch_that_no_host_survived(double at) {
-    add(at, -1, "recover", "no_host_survived = true\n");
+  // The files from `init` know of no frame that the date would have to pass.
+  void vouch_that_no_host_survived(double at, bool on_init_disks = false) {
+    add(at, -1, "recover",
+        fmt::format("no_host_survived = true\ntrust_wall_clocks = {}\n", !on_init_disks));
     ordeal_.roster_changed = true;
   }
   void step_walls(double at) {
@@ -78,7 +82,7 @@ class Accident : Incident {
     const double away = dice_.one_of({0.1, 1.0, 5.0});
     std::string disk;
     if (!ordeal_.roster_changed && dice_.chance(0.5))
-      disk = fmt::format("disk = \"{}\"\n", dice_.one_of({"old", "init"}));
+      disk = disk_keys(dice_.one_of({"old", "init"}));
     // Wall steps come first, while their targets still run.
     if (disk.empty() && dice_.chance(0.3)) step_walls(0);
     reboot(0, away, "all-servers", disk);
@@ -87,7 +91,7 @@ class Accident : Incident {
       length += dice_.one_of({0.5, 4.0});
       add(0, length, dice_.one_of({"isolate", "pause"}), aim("hosts:100%"));
     } else if (dice_.chance(0.4)) {
-      vouch_that_no_host_survived(away + dice_.one_of({0.0, 0.1, 1.0}));
+      vouch_that_no_host_survived(away + dice_.one_of({0.0, 0.1, 1.0}), disk == disk_keys("init"));
     } else if (shape_.hosts > 3) {
       const double at = dice_.between(0, away);
       // Only a sync as narrow as its own span shows a small jump, which takes three sound
@@ -140,7 +144,7 @@ class Accident : Incident {
     return 4 + shape_.era_wait();
   }
 
-  // An era begins on the operator's word, ahead of the date, and up to two more are waited for.
+  // An era begins on the operator's word, and up to two more are waited for.
   // After the last blackout, the servers get disks that know of none.
   double era_from_backups() {
     const auto power_cut = [&](double at, const std::string& disks) {
@@ -154,9 +158,10 @@ class Accident : Incident {
       power_cut(at, "");
       at += shape_.era_wait() + 6;
     }
-    power_cut(at, fmt::format("disk = \"{}\"\n", dice_.one_of({"old", "init"})));
+    const std::string disk = disk_keys(dice_.one_of({"old", "init"}));
+    power_cut(at, disk);
     if (shape_.waits_are_short() && dice_.chance(0.5)) return at + 4 + shape_.era_wait();
-    vouch_that_no_host_survived(at + 2);
+    vouch_that_no_host_survived(at + 2, disk == disk_keys("init"));
     return at + 4;
   }
 

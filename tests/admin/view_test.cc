@@ -105,6 +105,23 @@ TEST(View, FollowsAnUpgradeToItsLastStep) {
   }
 }
 
+TEST(View, WarnsOfALeadOnlyIfEveryServerSeesOne) {
+  ClusterView view = two_sites();
+  view.statuses.begin()->second.lead = 1h;
+  EXPECT_THAT(summarize_warnings(view), testing::IsEmpty());
+  for (auto& [id, status] : view.statuses) status.lead += 30s;
+  EXPECT_THAT(summarize_warnings(view), ElementsAre(HasSubstr("stamps lead the date by 30")));
+}
+
+TEST(View, ShowsTheSteerersRemedyForAWaitThatOthersShare) {
+  ClusterView view = two_sites();
+  for (auto& [id, status] : view.statuses) status.wait = Wait{"no time", "a guess"};
+  view.statuses.at(view.steerer()->id()).wait->remedy = "the command";
+  const auto waits = summarize_waits(view);
+  ASSERT_EQ(waits.size(), 1);
+  EXPECT_EQ(waits.front().wait.remedy, "the command");
+}
+
 TEST(View, GeographyIsAQuarterOfWhatFloorsLeave) {
   ClusterView view = two_sites();
   view.statuses[id_of("e1")].distances = {{id_of("west"), 17ms}};

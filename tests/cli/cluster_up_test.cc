@@ -132,6 +132,20 @@ TEST(ClusterUp, BeginsANewEraOnceAStepOfTheWallClockHasEndedTheLast) {
   EXPECT_GT(later.at("earliest_ns"), earlier.at("latest_ns"));
 }
 
+TEST(ClusterUp, BeginsANewEraAtOnceThoughTheWallClockWentBackInAReboot) {
+  TestCluster cluster({.servers = 3, .hosts = 2, .drift_ppm = 10});
+  const auto earlier = stamp(cluster);
+  const std::string folder = cluster.manifest().at("runtime_dir");
+  cluster.down();
+  auto clocks = SoftwareClocks::open_or_create(folder + "/clocks", 5).value();
+  for (size_t node = 0; node < 5; ++node) {
+    clocks.reboot(node);
+    clocks.jump(node, Hand::wall, -1h);
+  }
+  cluster.up();
+  EXPECT_GT(stamp(cluster).at("earliest_ns"), earlier.at("latest_ns"));
+}
+
 class OldFolder : public testing::TestWithParam<std::tuple<bool, bool>> {};
 
 TEST_P(OldFolder, CarriesOnWithItsMembersEpochsAndTime) {

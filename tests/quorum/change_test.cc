@@ -128,6 +128,18 @@ TEST(FeatureLevel, DoesNotRisePastAServerThatHasOnlyJustStopped) {
   EXPECT_THAT(world.raise(), kRefused);
 }
 
+TEST(FeatureLevel, DoesNotRiseToDatedErasOnDisksThatNoFrameHasBorneOut) {
+  AtLevelOne world;
+  world.proposing = false;
+  for (Index n = 0; n < world.size(); ++n) world.reboot(n);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_THAT(change(world, 0, Settings{.feature_level = kDatedErasLevel}), kRefused);
+  EXPECT_THAT(change(world, 0, Settings{.feature_level = kDatedErasLevel - 1}), kDone);
+  world.proposing = true;
+  ASSERT_TRUE(world.commits());
+  EXPECT_THAT(change(world, 0, Settings{.feature_level = kDatedErasLevel}), kDone);
+}
+
 TEST(FeatureLevel, DoesNotRiseByALateCopyOfARefusedRequest) {
   AtLevelOne world;
   const Index away = world.followers().back();

@@ -31,7 +31,7 @@ struct Steering {
   }
 
   bool propose() {
-    horizon.observe(frame, saves.empty(), kPeriod, LocalTime{now});
+    horizon.observe(frame, saves.empty(), level);
     Frame next = frame;
     next.horizon = ClusterTime{now + 500ms};
     const auto durability = horizon.cover(next, false);
@@ -48,6 +48,7 @@ struct Steering {
   Duration ahead() const { return frame.saved_horizon - frame.horizon; }
 
   SavedHorizon horizon;
+  uint32_t level = kDatedErasLevel;
   Frame frame;
   Duration now{};
   Duration save_takes = 4ms;
@@ -69,44 +70,59 @@ TEST(SavedHorizon, NoFramePassesWhatIsOnDiskWhateverTheDisksAndTakeovers) {
   EXPECT_EQ(steering.overruns, 0);
 }
 
-TEST(SavedHorizon, SlowDisksStallFramesOnlyUntilTheirSpeedIsKnown) {
-  for (const Duration takes : {Duration{2s}, Duration{4s}, Duration{15s}}) {
+TEST(SavedHorizon, AStallOfFortySecondsStopsNoFrameWheneverItBeginsAndWhoeverSteers) {
+  for (Duration begins = 1s; begins < 25s; begins += 250ms) {
     Steering steering;
-    steering.run(10s);
-    steering.save_takes = takes;
-    EXPECT_LE(steering.run(40s), takes < 2500ms ? 0s : 2 * takes) << takes.count();
-    EXPECT_EQ(steering.run(300s), 0ns) << takes.count();
-    steering.horizon = {};
-    EXPECT_EQ(steering.run(300s), 0ns) << "after a takeover, " << takes.count();
+    steering.run(begins);
+    steering.save_takes = 40s;
+    Duration stalled{};
+    for (int second = 0; second < 40; ++second) {
+      steering.horizon = {};
+      stalled += steering.run(1s);
+    }
     steering.save_takes = 4ms;
-    steering.run(200s);
-    EXPECT_LE(steering.ahead(), 5s) << takes.count();
+    EXPECT_EQ(stalled + steering.run(100s), 0ns) << begins.count();
   }
 }
 
-TEST(SavedHorizon, SteeringBeginsOnDisksThatAreSlowerThanTheFirstHorizon) {
+TEST(SavedHorizon, SavesThatTakeNearlyAStepNeverStopAFrameOnceSteeringHasBegun) {
   Steering steering;
-  steering.save_takes = 8s;
-  steering.run(17s);
-  EXPECT_EQ(steering.run(300s), 0ns);
+  steering.save_takes = 9s;
+  steering.run(9s);
+  EXPECT_EQ(steering.run(1000s), 0ns);
 }
 
-TEST(SavedHorizon, OnQuickDisksItStaysWithinFiveSecondsOverTakeovers) {
+TEST(SavedHorizon, ItRunsNoFurtherAheadOverTakeovers) {
   Steering steering;
-  for (int frame = 0; frame < 300; ++frame) {
+  for (int frame = 0; frame < 3000; ++frame) {
     steering.horizon = {};
     steering.run(kPeriod);
-    ASSERT_LE(steering.ahead(), 5s) << frame;
+    ASSERT_LE(steering.ahead(), 55s) << frame;
   }
 }
 
-TEST(SavedHorizon, ASuccessorDoesNotWaitForARenewalThatIsUnderWay) {
+TEST(SavedHorizon, BelowTheLevelASuccessorAllowsForTheLongestRenewalOfTheLastRelease) {
   Steering steering;
-  steering.run(10s);
-  steering.save_takes = 2s;
-  while (steering.saves.empty()) steering.run(kPeriod);
-  steering.horizon = {};
-  EXPECT_EQ(steering.run(30s), 0ns);
+  steering.level = kDatedErasLevel - 1;
+  steering.on_disk = ClusterTime{39s};
+  steering.frame.saved_horizon = steering.on_disk + 40s;
+  steering.saves.push_back({60s, steering.frame.saved_horizon});
+  EXPECT_GT(steering.run(70s), 0ns);
+  EXPECT_EQ(steering.overruns, 0);
+}
+
+// Release 0.4.0 takes the unsaved renewal for the longest of its steps that fits ahead of a frame.
+TEST(SavedHorizon, ASuccessorOfTheLastReleaseTakesNoMoreForSavedThanIs) {
+  Steering steering;
+  steering.run(1s);
+  steering.save_takes = 100s;
+  for (int frame = 0; frame < 10'000; ++frame) {
+    steering.run(kPeriod);
+    Duration step = 40s;
+    while (step > steering.ahead() && step >= 2500ms) step /= 2;
+    if (steering.waits) continue;
+    ASSERT_LE(steering.frame.saved_horizon - step, steering.on_disk) << frame;
+  }
 }
 
 }  // namespace

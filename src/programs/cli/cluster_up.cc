@@ -124,7 +124,8 @@ class Launch {
     const AdminResult dated = client_.run(Recover{Word::hosts_gone_walls_right}, kLookFor);
     if (dated) return {};
     if (dated.error().kind != AdminError::Kind::refused) return tl::unexpected(dated.error().text);
-    return achieved(Recover{Word::hosts_gone});
+    const bool offered = view_.roster.settings.feature_level >= kDatedErasLevel;
+    return achieved(Recover{offered ? Word::hosts_gone_no_backups : Word::hosts_gone});
   }
 
   Result<> achieved(const Goal& goal) {

@@ -76,6 +76,7 @@ void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
   last_leader_.successors = heartbeat.successors;
   last_leader_.transferee = heartbeat.transferee;
   last_leader_.outage = heartbeat.outage.cause;
+  context_->seconds_to_era = heartbeat.outage.seconds_left;
   if (heartbeat.receipts) context_->receipts = *heartbeat.receipts;
   last_leader_.deaf = is_unheard(heartbeat, *context_);
   if (now < last_leader_.majority_due) support(heartbeat);

@@ -2,9 +2,9 @@
 
 // Keeps the horizon on the servers' disks ahead of the frames, so that no frame waits for a disk.
 //
-// No frame may pass the horizon that a majority has saved: after a power cut it is the only proof
-// that steering stopped. All the time up to it then counts as steered, and costs width. So it runs
-// only as far ahead as the disks' speed demands.
+// No frame may pass the horizon that a majority has saved: after a power cut it is the only floor
+// under a new era that trusts no wall clock. The further ahead it runs, the longer the disks may
+// stall, and the longer that era may have to wait. journal/saved-horizon.md has the figures.
 
 #include <optional>
 
@@ -15,27 +15,26 @@ namespace sc {
 
 class SavedHorizon {
  public:
+  // A renewal adds one step, once less than the reserve is left. One is under way at a time.
+  static constexpr Duration kStep = 10s;
+  static constexpr Duration kReserve = 45s;
+  static constexpr Duration kAhead = kReserve + kStep;  // of the frames' horizon, at most
+
+  // Below kDatedErasLevel a steerer of 0.4.0 may have made the last frame. Its steps are 2.5 s and
+  // the doubles of that up to this, and it runs up to two ahead.
+  static constexpr Duration kLongestOldStep = 40s;
+  static constexpr Duration kFarthestAhead = 2 * kLongestOldStep;
+  // Such a steerer takes an unsaved renewal for the longest of its own steps that would fit.
+  static_assert(kStep == kLongestOldStep / 4 && kAhead <= kFarthestAhead);
+
   // Before each frame. `newest` is committed; `saved`: so is every save that frames asked for.
-  void observe(const Frame& newest, bool saved, Duration frame_period, LocalTime now);
+  void observe(const Frame& newest, bool saved, uint32_t feature_level);
   // Moves the saved horizon of the frame after `newest` on, if that is due, and says how to propose
   // it. Nothing if the frame has to wait for a save that is under way.
   std::optional<Durability> cover(Frame& next, bool durable);
 
-  // A renewal adds one step, when less than one is left. The steps are these, and their doubles.
-  static constexpr Duration kShortestStep = 2500ms;
-  static constexpr Duration kLongestStep = 16 * kShortestStep;
-  static constexpr Duration kFarthestAhead = 2 * kLongestStep;  // of the frames' horizon
-
  private:
-  static Duration longest_step_within(Duration length);
-  void adapt(Duration save_took);
-
   ClusterTime on_disk_;  // of a majority
-  std::optional<LocalTime> observed_at_;
-  Duration since_observed_{};
-  std::optional<Duration> saving_for_;  // the renewal that is under way
-  bool waited_ = false;                 // the last frame was saved before it committed
-  Duration step_ = kShortestStep;
 };
 
 }  // namespace sc

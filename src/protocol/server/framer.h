@@ -30,6 +30,7 @@ class Framer {
   std::optional<Proposal> build(const Frame& last, const std::vector<ProbeReply>& replies,
                                 const std::vector<ServerId>& anchors, const Quorum& quorum,
                                 LocalTime now, Mail& out);
+  const Eras& eras() const { return eras_; }
   Contradiction contradiction(ServerId anchor) const {
     const auto found = contradictions_.find(anchor);
     return found == contradictions_.end() ? Contradiction{} : found->second;
@@ -46,7 +47,6 @@ class Framer {
   std::shared_ptr<const Roster> roster_;
   Topology topology_;
   std::map<ServerId, Contradiction> contradictions_;
-  bool repeated_ = false;  // the last frame, after a gap
   std::optional<LocalTime> founding_since_;
 };
 

@@ -139,11 +139,7 @@ void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Action
     next_probe_ = std::min(next_probe_, now + kLongestUsualWait);
     return;
   }
-  if (proposal->frame.horizon != frame_.horizon) {
-    anchors_.on_frame(proposal->frame, round.replies);
-  } else {
-    next_probe_ = now;  // it only repeats the last, so this period's frame is still to come
-  }
+  anchors_.on_frame(proposal->frame, round.replies);
   frame_ = std::move(proposal->frame);
   announced_ = false;
   quorum.propose(payload_of(frame_), proposal->durability, now, actions);

@@ -25,6 +25,10 @@ class Steerer {
   LocalTime next_timer() const;
 
   Epoch epoch() const { return epoch_; }
+  // What it will do if its anchors go on having no time.
+  Step outlook(const Quorum& quorum, LocalTime now) const {
+    return framer_.eras().outlook(frame_, quorum, now);
+  }
 
  private:
   struct Round {

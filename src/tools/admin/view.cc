@@ -13,6 +13,9 @@
 namespace sc {
 namespace {
 
+// Stamps that are nearer than this to the date read as dates.
+constexpr Duration kLeadWorthTelling = 1s;
+
 void add_server(Serving& sum, const ServerStatus* status, Scope scope, ScopeId id) {
   ++sum.servers;
   const auto time = status != nullptr ? time_in(*status, scope) : std::nullopt;
@@ -96,7 +99,22 @@ void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& war
         fmt::format("every server offers feature level {0}; once you won't roll back, run "
                     "`spanclock settings set --feature-level {0}`",
                     *levels.begin()));
+    if (view.roster.settings.feature_level < kDatedErasLevel)
+      warnings.back() += "; until then, the wait for a new era is twice as long";
   }
+}
+
+// A wall clock that is behind shows a lead that isn't there, so the least counts.
+std::optional<std::string> lead_warning(const ClusterView& view) {
+  std::optional<Duration> lead;
+  for (const auto& [id, status] : view.statuses) {
+    if (status.span) lead = std::min(lead.value_or(status.lead), status.lead);
+  }
+  if (!lead || *lead <= kLeadWorthTelling) return std::nullopt;
+  return fmt::format(
+      "stamps lead the date by {}, of which steering takes back {} a day; order is not affected, "
+      "but don't set clocks by them",
+      duration_text(*lead), duration_text(Duration{24h} / 1'000'000 * view.era().slew_ppm));
 }
 
 // For when no server gives a reason of its own.
@@ -296,7 +314,10 @@ std::vector<SharedWait> summarize_waits(const ClusterView& view) {
     const Wait& wait = *status->wait;
     auto shared = std::ranges::find(waits, wait.why, [](const auto& w) { return w.wait.why; });
     if (shared == waits.end()) shared = waits.insert(waits.end(), {wait});
-    shared->wait.so_far = std::max(shared->wait.so_far, wait.so_far);
+    const Duration so_far = std::max(shared->wait.so_far, wait.so_far);
+    // The steerer decides, and the others know less of its reasons.
+    if (status->standing == Standing::steering) shared->wait = wait;
+    shared->wait.so_far = so_far;
     shared->servers.push_back(member.name);
   }
   if (waits.empty() && view.steerer() == nullptr) waits.push_back({inferred_wait(view)});
@@ -351,6 +372,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
   std::ranges::move(source_warnings(view.roster), std::back_inserter(warnings));
   add_scope_warnings(view, warnings);
   add_upgrade_warnings(view, warnings);
+  if (const auto lead = lead_warning(view)) warnings.push_back(*lead);
   std::ranges::move(utc_warnings(view), std::back_inserter(warnings));
   return warnings;
 }

@@ -1,0 +1,177 @@
+#include "protocol/recovery/decision.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+
+namespace sc {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+// The power failed at this time, with default settings and a saved horizon 50 s ahead.
+constexpr ClusterTime kCut{1'800'000'000s};
+constexpr Duration kBound = 1050s + 500ms;  // after the cut: 50 s, and all that could be read
+constexpr Duration kWait = 1021s + 510ms;
+constexpr Duration kOldLead = 1111s + 200ms;
+
+// The servers were off for `off`, and have since counted `waited`. Their wall clocks are right.
+struct Scene {
+  Scene(Duration off, Duration waited) {
+    stall.waited = waited;
+    set_wall(off + waited);
+  }
+  void set_wall(Duration after_cut) { stall.carried = stall.wall = kCut + after_cut; }
+  void vouch(Word word, Duration ago = 1s) {
+    stall.word = word;
+    stall.vouched = ago;
+  }
+  Step step() const { return decide(last, settings, stall); }
+
+  Settings settings;
+  Frame last{.era = settings.era(7), .horizon = kCut, .saved_horizon = kCut + 50s, .hold = 500ms};
+  Stall stall{
+      .frames_lost = true, .cause = Outage::Cause::time_lost, .era = last.era, .most_carry = true};
+};
+
+std::string text_of(Duration length) { return fmt::format("{} ms", (length + 500us) / 1ms); }
+std::string begins_at(Duration after_cut) { return "begin at " + text_of(after_cut); }
+std::string waits(Duration left) { return "wait " + text_of(left); }
+
+std::string text_of(const Step& step) {
+  if (const auto* era = std::get_if<BeginEra>(&step)) return begins_at(era->start - kCut);
+  if (const auto* wait = std::get_if<Wait>(&step)) return wait->left ? waits(*wait->left) : "wait";
+  return std::holds_alternative<GoOn>(step) ? "go on" : "listen";
+}
+
+using Twist = std::function<void(Scene&)>;
+
+void as_it_is(Scene& /*scene*/) {}
+void has_time(Scene& scene) { scene.stall.has_time = true; }
+void no_cause_yet(Scene& scene) { scene.stall.cause = Outage::Cause::none; }
+void few_servers(Scene& scene) { scene.stall.cause = Outage::Cause::few_servers; }
+void later_era_shown(Scene& scene) { scene.stall.hosts.era = 8; }
+void host_is_fed(Scene& scene) { scene.stall.hosts.fed = Address{}; }
+void wall_in_dispute(Scene& scene) { scene.stall.wall_in_dispute = "s3"; }
+void level_two(Scene& scene) { scene.settings.feature_level = 2; }
+void no_host(Scene& scene) { scene.vouch(Word::hosts_gone); }
+void trust(Scene& scene) { scene.vouch(Word::hosts_gone_walls_right); }
+void trust_just_now(Scene& scene) { scene.vouch(Word::hosts_gone_walls_right, 0s); }
+void no_backups(Scene& scene) { scene.vouch(Word::hosts_gone_no_backups, 0s); }
+void word_beside_a_reader(Scene& scene) { scene.stall.word = Word::hosts_gone_walls_right; }
+void few_carry(Scene& scene) { scene.stall.most_carry = false; }
+void leads_by_an_hour(Scene& scene) { scene.stall.carried = scene.stall.wall + 1h + 750ms; }
+void walls_in_1970(Scene& scene) {
+  scene.stall.wall = ClusterTime{1s};
+  scene.stall.carried.reset();
+  scene.stall.most_carry = false;
+}
+void disks_from_init(Scene& scene) {
+  scene.last = {};
+  scene.stall.era = {};
+}
+Twist host_shows(Duration after_cut) {
+  return [=](Scene& scene) { scene.stall.hosts.basis = kCut + after_cut; };
+}
+Twist anchor_shows(Duration after_cut) {
+  return [=](Scene& scene) { scene.stall.basis = kCut + after_cut; };
+}
+Twist vouched(Word word, Duration ago) {
+  return [=](Scene& scene) { scene.vouch(word, ago); };
+}
+
+struct Case {
+  const char* name;
+  Duration off;
+  Duration waited;
+  std::vector<Twist> twists;
+  std::string step;
+
+  Scene scene() const {
+    Scene scene(off, waited);
+    for (const Twist& twist : twists) twist(scene);
+    return scene;
+  }
+};
+
+TEST(Decide, FollowsTheTable) {
+  // clang-format off
+  const std::vector<Case> table{
+    // What is so; the servers were off for; they have counted; twists; the step.
+    {"the time is kept", 10s, 1s, {has_time}, "go on"},
+    {"it is, though an era is due", 1h, 1h, {has_time, trust}, "go on"},
+    {"hosts of a later era may be on their way", 10s, 1s, {has_time, later_era_shown}, "listen"},
+    {"they have had their time", 10s, 3s, {has_time, later_era_shown}, "go on"},
+    {"hosts may yet hand the time back", 10s, 1s, {no_cause_yet}, "listen"},
+    {"no site can be pinned", 10s, 5s, {few_servers}, "wait"},
+    {"somebody else steers", 1h, 1h, {host_is_fed, trust}, "wait"},
+
+    {"a long outage counts for nothing", 1h, 5s, {as_it_is}, waits(kWait - 5s)},
+    {"the wait is over", 1h, kWait, {as_it_is}, begins_at(1h + kWait)},
+    {"the date is still below the bound", 10s, kWait, {as_it_is}, waits(kBound - 10s - kWait)},
+    {"it has reached it", 10s, kBound - 10s + 1us, {as_it_is}, begins_at(kBound)},
+    {"the date never will", 10s, kWait, {walls_in_1970}, waits(50s)},
+    {"the counters have waited that out", 10s, kWait + 50s, {walls_in_1970}, begins_at(kBound)},
+    {"a lead is kept", 10s, kWait, {leads_by_an_hour}, begins_at(1h + 10s + kWait)},
+    {"a host shows a later frame", 10s, kWait + 50s, {host_shows(1h)}, begins_at(1h + kBound - 50s)},
+    {"an anchor does", 10s, kWait + 50s, {anchor_shows(1h)}, begins_at(1h + kBound - 50s)},
+    {"the disks know no frame", 10s, kWait, {disks_from_init}, begins_at(10s + kWait)},
+    {"a far wall clock may be in the majority", 1h, kWait, {wall_in_dispute}, "wait"},
+
+    {"no host survived a long outage", 1h, 5s, {no_host}, begins_at(1h + 5s)},
+    {"nor a short one", 10s, 5s, {no_host}, waits(kBound - 15s)},
+    {"the word is new", 1h, 5s, {vouched(Word::hosts_gone, 400ms)}, waits(600ms)},
+    {"the word never lengthens the wait", 10s, 5s, {no_host, walls_in_1970}, waits(kWait + 45s)},
+    {"the wall clocks ran true", 10s, 5s, {trust}, begins_at(15s)},
+    {"that word is new", 10s, 5s, {trust_just_now}, waits(1s)},
+    {"a server still reads", 1h, 5s, {word_beside_a_reader}, waits(kWait - 5s)},
+    {"they carry a lead", 10s, 5s, {trust, leads_by_an_hour}, begins_at(1h + 15s)},
+    {"few disks hold a span", 10s, 5s, {trust, few_carry}, waits(kBound - 15s)},
+    {"a frame from before the outage", 10s, 5s, {trust, host_shows(10s)}, begins_at(15s)},
+    {"a frame from after the count began", 10s, 60s, {trust, host_shows(40s)}, waits(kBound - 70s)},
+    {"a cluster on one machine", 10s, 5s, {no_backups, walls_in_1970}, begins_at(kBound)},
+    {"a new cluster", 0s, 1s, {disks_from_init, wall_in_dispute, vouched(Word::never_ran, 0s)},
+     begins_at(ClusterTime{} - kCut)},
+
+    {"old disks may have missed a lead", 1h, kWait, {level_two}, waits(kOldLead)},
+    {"it has been waited out", 1h, kWait + kOldLead, {level_two}, begins_at(1h + kWait + kOldLead)},
+    {"the word doesn't cover it", 1h, 5s, {level_two, no_host}, waits(kOldLead)},
+    {"trust does", 10s, 5s, {level_two, trust}, begins_at(15s)},
+    {"unless an era was missed", 1h, 5s, {level_two, trust, later_era_shown}, waits(kOldLead)},
+    {"which later disks may have", 1h, 5s, {trust, later_era_shown}, begins_at(1h + 5s)},
+  };
+  // clang-format on
+  for (const Case& row : table) EXPECT_EQ(text_of(row.scene().step()), row.step) << row.name;
+}
+
+std::string remedy(Duration off, const std::vector<Twist>& twists) {
+  return std::get<Wait>(Case{"", off, 5s, twists, ""}.scene().step()).remedy;
+}
+
+TEST(Decide, NamesTheWeakestWordThatHelps) {
+  const auto alone = HasSubstr("`spanclock recover --no-host-survived`");
+  const auto trusting = HasSubstr("`spanclock recover --no-host-survived --trust-wall-clocks`");
+  EXPECT_THAT(remedy(1h, {}), AllOf(alone, Not(HasSubstr("still waits"))));
+  EXPECT_THAT(remedy(10s, {}), trusting);
+  EXPECT_THAT(remedy(10s, {no_host}), trusting);
+  EXPECT_THAT(remedy(1h, {level_two}), AllOf(trusting, HasSubstr("feature level")));
+  EXPECT_THAT(remedy(10s, {disks_from_init}), alone);
+  EXPECT_THAT(remedy(10s, {walls_in_1970}), AllOf(alone, HasSubstr("still waits")));
+  EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.silent = {"s7", "s8"}; }}),
+              HasSubstr("--no-host-survived --down s7,s8`"));
+}
+
+TEST(Decide, NamesOneCommandAndWhatItVouchesFor) {
+  using enum Outage::Cause;
+  for (const auto cause : {unfounded, time_lost, few_hosts, few_servers}) {
+    const std::string text = remedy(10s, {[=](Scene& scene) { scene.stall.cause = cause; }});
+    EXPECT_THAT(text, testing::MatchesRegex("[^`]* run `spanclock [^`]*`, which vouches .*"));
+    EXPECT_EQ(text.find(" run `"), text.rfind(" run `")) << text;
+  }
+}
+
+}  // namespace
+}  // namespace sc
