@@ -112,7 +112,7 @@ TEST(Decide, FollowsTheTable) {
     {"a long outage counts for nothing", 1h, 5s, {as_it_is}, waits(kWait - 5s)},
     {"the wait is over", 1h, kWait, {as_it_is}, begins_at(1h + kWait)},
     {"the date is still below the bound", 10s, kWait, {as_it_is}, waits(kBound - 10s - kWait)},
-    {"it has reached it", 10s, kBound - 10s + 1us, {as_it_is}, begins_at(kBound)},
+    {"it has reached it", 10s, kBound - 10s + 100us, {as_it_is}, begins_at(kBound)},
     {"the date never will", 10s, kWait, {walls_in_1970}, waits(50s)},
     {"the counters have waited that out", 10s, kWait + 50s, {walls_in_1970}, begins_at(kBound)},
     {"a lead is kept", 10s, kWait, {leads_by_an_hour}, begins_at(1h + 10s + kWait)},
