@@ -28,7 +28,8 @@ void DoubtList::add(Span window) {
   const auto gap_before = [&](size_t i) { return windows[i].earliest - windows[i - 1].latest; };
   const size_t closest =
       std::ranges::min(std::views::iota(size_t{1}, windows.size()), {}, gap_before);
-  add({windows[closest - 1].earliest, windows[closest].latest});
+  windows[closest - 1].latest = windows[closest].latest;
+  windows.erase(windows.begin() + static_cast<ptrdiff_t>(closest));
 }
 
 void DoubtList::add_if_ended(const DoubtfulWindow& window) {

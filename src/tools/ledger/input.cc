@@ -30,6 +30,23 @@ uint64_t count_lines(std::string_view text) {
 
 }  // namespace
 
+void Census::add(const Event& event) {
+  ++events;
+  any_timescale |= event.names_timescale;
+  if (event.stamp.trust == Trust::doubtful) ++doubtful;
+  if (event.stamp.trust == Trust::unlisted && unlisted++ == 0) first_unlisted = event.stamp;
+}
+
+void Census::add(const Census& other) {
+  events += other.events;
+  doubtful += other.doubtful;
+  unlisted += other.unlisted;
+  any_timescale |= other.any_timescale;
+  if (other.first_unlisted &&
+      (!first_unlisted || other.first_unlisted->place < first_unlisted->place))
+    first_unlisted = other.first_unlisted;
+}
+
 void Input::Closer::operator()(std::FILE* file) const {
   if (file != stdin) std::fclose(file);
 }
@@ -110,11 +127,9 @@ Result<> Input::look_ahead(const std::function<void(const Event&)>& look) {
 
 Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& in_turn) {
   std::mutex reading;
-  std::mutex finishing;  // guards all that follows
+  std::mutex finishing;  // guards the census, and all that follows
   std::condition_variable turn_passed;
   uint32_t turn = 0;
-  uint64_t events = 0;
-  bool any_timescale = false;
   std::optional<std::pair<uint32_t, std::string>> error;  // and its block
 
   const auto note_error = [&](uint32_t block, const std::string& message) {
@@ -133,26 +148,14 @@ Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& i
     const auto buffer = std::make_unique_for_overwrite<std::array<char, kBlockSize + kPadding>>();
     BlockParser parser(schema_);
     while (const auto block = next_block(buffer->data())) {
-      uint64_t taken = 0;
-      uint64_t doubtful = 0;
-      uint64_t unlisted = 0;
-      std::optional<Stamp> first_unlisted;
-      bool timescale = false;
+      Census seen;
       const auto parsed = parser.parse(*block, [&](const Event& event) {
-        ++taken;
-        doubtful += event.stamp.trust == Trust::doubtful ? 1 : 0;
-        if (event.stamp.trust == Trust::unlisted && unlisted++ == 0) first_unlisted = event.stamp;
-        timescale |= event.names_timescale;
+        seen.add(event);
         return take(worker, event);
       });
       if (!parsed) note_error(block->index, parsed.error());
       std::unique_lock lock(finishing);
-      events += taken;
-      doubtful_ += doubtful;
-      unlisted_ += unlisted;
-      if (first_unlisted && (!first_unlisted_ || first_unlisted->place < first_unlisted_->place))
-        first_unlisted_ = first_unlisted;
-      any_timescale |= timescale;
+      census_.add(seen);
       if (!in_turn) continue;
       turn_passed.wait(lock, [&] { return error || turn == block->index; });
       if (!error) in_turn(worker, *block->source);
@@ -166,13 +169,13 @@ Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& i
   for (unsigned worker = 0; worker < workers; ++worker) threads.emplace_back(work, worker);
   threads.clear();
   if (error) return tl::unexpected(error->second);
-  return check_all_matched(any_timescale).map([&] { return events; });
+  return check_all_matched().map([&] { return census_.events; });
 }
 
 // Either of these was given in order to hold back a proof, and a misspelling would let it through.
-Result<> Input::check_all_matched(bool any_timescale) const {
+Result<> Input::check_all_matched() const {
   const std::string& timescale = schema_.names[kTimescale];
-  if (!any_timescale && !timescale.empty() && timescale != usual_field_names()[kTimescale])
+  if (!census_.any_timescale && !timescale.empty() && timescale != usual_field_names()[kTimescale])
     return fail("no event has the field {}, which was given for the timescale", shown(timescale));
   if (const auto host = schema_.doubts.unmatched_host())
     return fail(

@@ -27,6 +27,18 @@ struct Mention {
   Trust trust = Trust::sound;
 };
 
+// What a scan has seen.
+struct Census {
+  uint64_t events = 0;
+  uint64_t doubtful = 0;  // that touched a doubtful window
+  uint64_t unlisted = 0;  // that lay outside their host's list
+  std::optional<Stamp> first_unlisted;
+  bool any_timescale = false;
+
+  void add(const Event& event);  // in the order of the input
+  void add(const Census& other);
+};
+
 class Input {
  public:
   using Take = std::function<Result<>(unsigned worker, const Event&)>;
@@ -43,11 +55,7 @@ class Input {
   // too if no event matches a doubtful window's host, or a name given to the timescale's field.
   Result<uint64_t> scan(unsigned workers, const Take& take, const InTurn& in_turn = {});
 
-  // How many of the scanned events touched a doubtful window.
-  uint64_t doubtful() const { return doubtful_; }
-  // How many lay outside their host's list, and the first of those.
-  uint64_t unlisted() const { return unlisted_; }
-  const std::optional<Stamp>& first_unlisted() const { return first_unlisted_; }
+  const Census& census() const { return census_; }
 
   // With its span in that scope, or else in its widest. From any thread, but not during a scan.
   Mention mention(const Stamp& stamp, std::optional<Scope> scope = {}) const;
@@ -70,12 +78,10 @@ class Input {
   Result<std::optional<Block>> next(char* buffer);
   Result<std::string_view> read(char* buffer);
   void pass(std::string_view text);
-  Result<> check_all_matched(bool any_timescale) const;
+  Result<> check_all_matched() const;
 
   Schema schema_;
-  uint64_t doubtful_ = 0;
-  uint64_t unlisted_ = 0;
-  std::optional<Stamp> first_unlisted_;
+  Census census_;
   std::vector<Source> sources_;
   std::deque<Extent> extents_;
   uint32_t next_block_ = 0;

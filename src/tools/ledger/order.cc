@@ -282,10 +282,11 @@ Result<Findings> check_order(const Options& options) {
                     .unproved = score.count(Verdict::unproved),
                     .unrelated = score.count(Verdict::unrelated),
                     .contradicted = score.count(Verdict::contradicted),
-                    .doubtful = input.doubtful(),
-                    .unlisted = input.unlisted(),
+                    .doubtful = input.census().doubtful,
+                    .unlisted = input.census().unlisted,
                     .neighbours = score.neighbours()};
-  if (const auto& stamp = input.first_unlisted()) findings.first_unlisted = input.mention(*stamp);
+  if (const auto& stamp = input.census().first_unlisted)
+    findings.first_unlisted = input.mention(*stamp);
   for (const auto& pair : score.examples()) findings.examples.push_back(claim_of(pair, input));
   if (findings.neighbours.pairs > 0) return findings;
   if (events == 0) return fail("the ledger has no events");
