@@ -84,6 +84,43 @@ def credit_for_a_gap(planted: bool) -> Lemma:
             And(pin.low <= highest_now, pin.high >= lowest_now))
 
 
+def credit_after_frames_resume(planted: bool) -> Lemma:
+    """Pins that slew from one that covered the span have the gap's credit to spare.
+
+    On an operator's word, some valid T was at most `word` when the last old hold ended. The fault
+    measures the gap to the resumed pin's upper edge.
+    """
+    first, pin = Pin.named("first"), Pin.named("pin")
+    ended, lowest, highest, then, now, word = (
+        Real(name) for name in ("ended", "lowest", "highest", "then", "now", "word"))
+    spare = (FAST - SLOW) * larger((first.high if planted else first.low) - word, 0) / FAST
+    gap, since = first.at - ended, pin.at - first.at
+    return ([gap >= 0, since >= 0, lowest <= then, then <= highest, then <= word,
+             within_rates(ended, then, first.at, now),
+             first.holds(lowest + SLOW * gap), first.holds(highest + FAST * gap),
+             pin.low <= first.low + FAST * since + spare,
+             pin.high >= first.high + SLOW * since - spare],
+            And(pin.low <= highest + FAST * (gap + since),
+                pin.high >= lowest + SLOW * (gap + since)))
+
+
+def tie(planted: bool) -> Lemma:
+    """Spans of two scopes at one instant, and of the wider at a later one, bound the narrower then.
+
+    The fault takes the wider scope's time for real time.
+    """
+    own, wider, later = (Pin.named(name) for name in ("own", "wider", "later"))
+    own_then, own_now, wider_then, wider_now = (
+        Real(name) for name in ("own_then", "own_now", "wider_then", "wider_now"))
+    shortest = larger(later.low - wider.high, 0) / (1 if planted else FAST)
+    longest = (later.high - wider.low) / (1 if planted else SLOW)
+    return ([own.at == wider.at, later.at >= wider.at,
+             own.holds(own_then), wider.holds(wider_then), later.holds(wider_now),
+             within_rates(own.at, own_then, later.at, own_now),
+             within_rates(wider.at, wider_then, later.at, wider_now)],
+            Pin(later.at, own.low + SLOW * shortest, own.high + FAST * longest).holds(own_now))
+
+
 def padded_cluster_pin(planted: bool) -> Lemma:
     """A scope's pin that, padded by D, covers its anchor's cluster pin fits every padded one.
 
@@ -118,5 +155,6 @@ def check(lemma: Callable[[bool], Lemma]) -> None:
 
 
 if __name__ == "__main__":
-    for each in (pairs_suffice, credit_for_a_gap, padded_cluster_pin):
+    for each in (pairs_suffice, credit_for_a_gap, credit_after_frames_resume, tie,
+                 padded_cluster_pin):
         check(each)
