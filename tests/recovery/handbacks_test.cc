@@ -1,6 +1,6 @@
 #include "protocol/recovery/handbacks.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace sc {
 namespace {
@@ -209,6 +209,61 @@ TEST_F(HandingBack, OneKeyCannotCrowdOutOrOutweighOthersWithForgedAddresses) {
     add(honest);
   }
   EXPECT_TRUE(truth_wins());
+}
+
+// Hosts of site 1 ask their own servers at once, and those of sites 2 and 3 come later.
+class HandingBackAcrossSites : public HandingBack {
+ protected:
+  HandingBackAcrossSites() { known.electorate.other_sites = {2, 3}; }
+  void add_site(SiteId site, uint32_t count, Duration error = 0ns, uint64_t key = 1) {
+    for (uint32_t n = 0; n < count; ++n) {
+      Handback handback = from_host(++last_ip, error);
+      handback.site = site;
+      handback.key = key;
+      add(handback);
+    }
+  }
+};
+
+TEST_F(HandingBackAcrossSites, NoSitesHostsDecideAlone) {
+  add_site(kSite, 6, 50ms);
+  EXPECT_FALSE(take(1400ms));
+  add_site(2, 4);
+  add_site(3, 4);
+  EXPECT_TRUE(truth_wins(kEra, 1500ms));
+}
+
+TEST_F(HandingBackAcrossSites, NorDoThoseOfALargeOneAndFullSamplesEndTheWait) {
+  add_site(kSite, 1000, 50ms);
+  add_site(2, 1000);
+  EXPECT_FALSE(take(500ms));
+  add_site(3, 59);
+  EXPECT_THAT(handbacks.sampled(), testing::ElementsAre(HostGroup{1, kSite}, HostGroup{1, 2}));
+  EXPECT_FALSE(take(500ms));
+  add_site(3, 1);
+  EXPECT_TRUE(truth_wins(kEra, 500ms));
+  EXPECT_THAT(handbacks.sampled(), testing::IsEmpty());
+}
+
+TEST_F(HandingBackAcrossSites, ASiteThatIsCutOffGoesByItsOwnHostsAndItsAnchorsCountFirst) {
+  add_site(kSite, 3);
+  known.electorate.reaches_it = false;
+  EXPECT_FALSE(take(1500ms));
+  known.electorate.reaches_it = true;
+  EXPECT_TRUE(truth_wins(kEra, 1500ms));
+}
+
+TEST_F(HandingBackAcrossSites, AServerThatHasASpanDoesNotWait) {
+  known.spans.cluster() = Span{kTrue, kTrue + 1s}.padded(100ms);
+  known.era = kEra;
+  add_site(kSite, 3);
+  EXPECT_TRUE(truth_wins(kEra, 400ms));
+}
+
+TEST_F(HandingBackAcrossSites, OneKeyCannotCrowdOutOthersWithForgedSites) {
+  for (SiteId site = 1; site <= 100; ++site) add_site(site, 60, 500ms);
+  for (const uint64_t key : {2, 3}) add_site(2, 8, 0ns, key);
+  EXPECT_TRUE(truth_wins(kEra, 1500ms));
 }
 
 TEST_F(HandingBack, EightWrongHostsThatAskFirstDoNotOutvoteNine) {

@@ -24,7 +24,7 @@ class Searching : public testing::Test {
   }
   bool asks_after(Duration length, bool awaits_pin) {
     for (const LocalTime end = now + length; now < end; now += 50ms)
-      EXPECT_TRUE(search.count_votes(state, {}, awaits_pin, now));
+      EXPECT_TRUE(search.count_votes(state, {}, {}, awaits_pin, now));
     return search.wants_handback(state, now);
   }
 
@@ -73,7 +73,7 @@ TEST_F(Searching, ADisputeThatOnlyTheSitesScopeShowsIsSettledThere) {
         state.peers.add(2, state.site, {9, {now, now}, {now, now}}, 0ns, state.rates);
     rival.times.cluster() = {now, around(20ms)};
     rival.crosses = true;
-    EXPECT_EQ(search.count_votes(state, {}, /*awaits_pin=*/false, now), error == 0ms);
+    EXPECT_EQ(search.count_votes(state, {}, {}, /*awaits_pin=*/false, now), error == 0ms);
   }
 }
 

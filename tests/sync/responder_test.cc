@@ -141,6 +141,19 @@ TEST_F(Responding, PassesHandbacksUpOnlyWhenWanted) {
   EXPECT_EQ(handback.echo_replied, kNow);
 }
 
+TEST_F(Responding, AsksNoMoreHostsOfAnotherSiteThanItWillCount) {
+  service.wants_handback = true;
+  service.sampled = {{host_keys().id, service.site}, {host_keys().id, 2}, {host_keys().id + 1, 3}};
+  const auto wants = [&](SiteId site) {
+    const Response response = respond(seal_request({.site = site}, host_keys()));
+    EXPECT_TRUE(response.handback);
+    return open_reply(response.reply, host_keys()).value().wants_handback;
+  };
+  EXPECT_TRUE(wants(service.site));
+  EXPECT_FALSE(wants(2));
+  EXPECT_TRUE(wants(3));
+}
+
 TEST_F(Responding, ListsAddressesAndFloorsAsTheHostNeedsThem) {
   auto roster = roster_of({{"a", 12}, {"b", 2}});
   roster->settings.floors = {{"a", "b", 3ms}};

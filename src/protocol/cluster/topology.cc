@@ -32,6 +32,14 @@ PerScope<ScopeId> Topology::scopes_of(SiteId site) const { return value_at(sites
 Duration Topology::floor(SiteId a, SiteId b) const { return value_at(floors_, {a, b}); }
 bool Topology::favours(SiteId site) const { return value_at(sites_, site).favoured; }
 
+std::vector<SiteId> Topology::sites_beside(SiteId site) const {
+  std::vector<SiteId> others;
+  for (const auto& [id, other] : sites_) {
+    if (id != site && other.scopes.cluster() != 0) others.push_back(id);
+  }
+  return others;
+}
+
 size_t Topology::sources_needed(SiteId site) const { return value_at(sites_, site).sources_needed; }
 
 }  // namespace sc

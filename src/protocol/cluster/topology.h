@@ -4,6 +4,7 @@
 
 #include <map>
 #include <unordered_map>
+#include <vector>
 
 #include "protocol/cluster/roster.h"
 
@@ -18,6 +19,8 @@ class Topology {
   SiteId site_of(ServerId server) const;
   // All 0 for a site that gives no time.
   PerScope<ScopeId> scopes_of(SiteId site) const;
+  // The other sites that give time.
+  std::vector<SiteId> sites_beside(SiteId site) const;
   // As in Roster.
   size_t sources_needed(SiteId site) const;
   Duration floor(SiteId a, SiteId b) const;

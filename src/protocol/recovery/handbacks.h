@@ -4,6 +4,9 @@
 //
 // Hosts are trusted less than servers: any of them may be wild or stale, and anyone with a host key
 // can say anything. So they vote, and what the server knows by other means has a veto.
+//
+// The first site that has a time gives it to all others. So a server that has none hears a sample
+// of every site's hosts, and not only its own, which ask first and may share a fault.
 
 #include <optional>
 #include <vector>
@@ -25,6 +28,11 @@ class Handbacks {
     bool frames_lost = false;  // later frames may have been committed, and be on no disk
     bool hosts_vouched = false;
   };
+  // Whose hosts must have had their say before a server without a span counts the votes.
+  struct Electorate {
+    std::vector<SiteId> other_sites;
+    bool reaches_it = true;  // hosts of other sites ask only anchors
+  };
   // What the server knows without the hosts.
   struct Known {
     const Frame* frame = nullptr;  // its newest
@@ -36,6 +44,7 @@ class Handbacks {
     // The vote is only to show whether its own time is wrong. Giving that up is always safe, so any
     // number of hosts will do.
     bool disputed = false;
+    Electorate electorate;
   };
 
   // Only those that echo a reply sent on this oscillator since `not_before` give a span.
@@ -43,6 +52,8 @@ class Handbacks {
   // Each edge is the best that three hosts allow, and more than half of them. It waits briefly for
   // many. Fewer than three count only on an operator's word.
   std::optional<Agreed> take(LocalTime now, const Known& known);
+  // Of these it has heard as many as it will count.
+  const std::vector<HostGroup>& sampled() const { return sampled_; }
 
  private:
   struct Entry {
@@ -57,11 +68,13 @@ class Handbacks {
 
   void enter(Entry entry);
   static void keep_best_edges(Entry& entry, const Entry& earlier);
-  bool has_room_for(const Entry& entry) const;
+  bool has_room_for(const HostGroup& group) const;
+  bool awaits_other_sites(Duration waited, const Electorate& electorate) const;
   bool ready(LocalTime now, const Known& known) const;
 
   std::vector<Entry> entries_;
   std::vector<Address> awaited_;  // hosts with a span, but no echo yet
+  std::vector<HostGroup> sampled_;
   LocalTime first_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/vectors.h"
 #include "common/time/wall_steps.h"
 #include "common/wire/codec.h"
 
@@ -151,6 +152,8 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
   if (host.site == service.site) pacer_.on_report(Duration{host.aim_ns}, host.round_trip_us * 1us);
   HostReply reply = reply_at(received, now, service);
   reply.nonce = host.nonce;
+  if (reply.wants_handback && host.site != service.site)
+    reply.wants_handback = !has(service.sampled, HostGroup{asked.header.host_key, host.site});
   ++(reply.offer == Offer::time ? counts_.answered : counts_.timeless);
   if (host.listing != Listing::none && service.roster) {
     const SiteId listed = host.listing == Listing::hosts_site ? host.site : service.site;
@@ -163,7 +166,7 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
                       std::span{buffer}.first(std::min(request.size(), buffer.size())));
   append(room, mac_of(room.filled(), asked.secret));
   Response response{.reply = room.filled(), .sighting = sighting_of(asked)};
-  if (reply.wants_handback) {
+  if (service.wants_handback) {
     response.handback = handback_of(host, asked.header.host_key, {now.oscillator, received});
     if (auto& echo = response.handback->echo_replied) echo->oscillator ^= service.salt;
   }

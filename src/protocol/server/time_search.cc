@@ -38,8 +38,8 @@ bool TimeSearch::wants_handback(const TimeState& state, LocalTime now) const {
   return now - began_ >= kHandbackFrom && (searching(state, now) || state.in_dispute(now));
 }
 
-bool TimeSearch::count_votes(TimeState& state, const Handbacks::Backing& backing, bool awaits_pin,
-                             LocalTime now) {
+bool TimeSearch::count_votes(TimeState& state, const Handbacks::Backing& backing,
+                             Handbacks::Electorate electorate, bool awaits_pin, LocalTime now) {
   // An anchor that the steerer can't reach may be cut off from its hosts too, so its time to
   // search doesn't run yet.
   if (awaits_pin && !answered_) since_ = now;
@@ -50,6 +50,7 @@ bool TimeSearch::count_votes(TimeState& state, const Handbacks::Backing& backing
   Handbacks::Known known{&state.frame, backing, state.site, {}, {}, state.era};
   const bool disputed = own && state.in_dispute(now);
   known.disputed = disputed;
+  known.electorate = std::move(electorate);
   for (const Scope scope : kScopes) {
     known.scopes[scope] = state.times[scope].id();
     if (!disputed) known.spans[scope] = state.readable(scope, now);

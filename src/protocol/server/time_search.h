@@ -25,7 +25,8 @@ class TimeSearch {
   // Once a round. `awaits_pin`: it is an anchor, and has yet to be pinned. False if the hosts show
   // that its own time is wrong.
   [[nodiscard]] bool count_votes(TimeState& state, const Handbacks::Backing& backing,
-                                 bool awaits_pin, LocalTime now);
+                                 Handbacks::Electorate electorate, bool awaits_pin, LocalTime now);
+  const std::vector<HostGroup>& sampled() const { return handbacks_.sampled(); }
 
  private:
   LocalTime began_;

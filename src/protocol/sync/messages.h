@@ -153,10 +153,8 @@ struct HostReply {
   }
   // Whether its time derives from a frame whose holds have yet to end. A span that is too wide to
   // read can't say so: its lower edge may stay below those holds for hours.
-  bool steered() const {
-    return offer == Offer::time && time() <= times.cluster().answer.basis &&
-           half_width(0ns, 0ns) <= era.refuse;
-  }
+  bool steered() const { return readable() && time() <= times.cluster().answer.basis; }
+  bool readable() const { return offer == Offer::time && half_width(0ns, 0ns) <= era.refuse; }
   // Roughly, in the cluster's scope.
   ClusterTime time() const { return times.cluster().answer.earliest_at_reply; }
   // Of the cluster's span that this gives after a whole `round_trip`, but for drift.

@@ -19,6 +19,14 @@ struct ScopeTime {
   WidthParts parts;                  // as of the estimate
 };
 
+// The hosts of one site that hold one key.
+struct HostGroup {
+  uint64_t key = 0;
+  SiteId site = 0;
+
+  bool operator==(const HostGroup&) const = default;
+};
+
 // All that a reply to a host is made from.
 struct Service {
   ServerId server = 0;
@@ -39,6 +47,8 @@ struct Service {
   std::optional<UtcOffset> utc;  // of the cluster's time, in `era`
   // The sum of the wall clock's steps that `times` allow for. After any more, they may be behind.
   std::optional<Duration> wall_steps;
+  // It has heard enough of these for its next vote, so those of other sites need not come.
+  std::vector<HostGroup> sampled;
 };
 
 // A host's own time in one of its scopes.
