@@ -306,7 +306,8 @@ Duration half_width_after_polls_of(Duration poll, int polls) {
     news = reference.read({.bound = kBound,
                            .updated = UtcTime{adjusted + raw - raw % poll},
                            .interval = poll,
-                           .measurement = Measurement{.error = kBound, .age = age, .spread = poll}},
+                           .measurement = Measurement{.error = kBound, .age = age, .spread = poll},
+                           .is_numbered = true},
                           1, clocks, clocks, 100);
   }
   return news ? news->utc.half_width() : Duration::max();
@@ -462,12 +463,31 @@ TEST(Measurements, APulseDoesNotNumberTheSeconds) {
       const ReferenceNews news = reference.read({.bound = kBound,
                                                  .updated = UtcTime{start + polled},
                                                  .interval = 4s,
-                                                 .measurement = pulse},
+                                                 .measurement = pulse,
+                                                 .is_numbered = raw < 101s},
                                                 1, clocks, clocks, 100);
       if (raw < 20s) continue;
       ASSERT_LE(news.value().utc.earliest, UtcTime{raw + start});
       ASSERT_GE(news->utc.latest, UtcTime{raw + start});
     }
+  }
+}
+
+TEST(Measurements, AFirstPulseNeedsANumber) {
+  Reference reference;
+  reference.set_leap_list(LeapList::needless());
+  const Duration start = (kMidnight - 100h).time_since_epoch();
+  for (Duration raw{}; raw < 60s; raw += kReferencePeriod) {
+    const Duration polled = raw - raw % 4s;
+    const WallReading clocks{.wall = raw + start, .adjusted = start};
+    const ReferenceNews news = reference.read(
+        {.bound = kBound,
+         .updated = UtcTime{start + polled},
+         .interval = 4s,
+         .measurement = Measurement{.error = kBound + polled / 1s * 1ns, .age = 7s, .spread = 4s},
+         .is_numbered = raw >= 40s},
+        1, clocks, clocks, 100);
+    ASSERT_EQ(news.has_value(), raw >= 40s) << raw / 1ms;
   }
 }
 
@@ -513,6 +533,7 @@ Duration expect_utc_throughout(const ClockStory& story) {
       tracking.measurement = {.ahead = seen, .error = kBound + raw / 1s * 1ns, .spread = 4s};
     }
     tracking.was_gathering = story.restarts && !story.local && raw == 104s;
+    tracking.is_numbered = raw < 101s || (story.restarts && !story.local);
     tracking.correction = ahead - wall_ahead;
     tracking.measurement.value().age = floor<std::chrono::seconds>(raw % 4s) + 7s;
     const WallReading clocks{.wall = raw + start + wall_ahead, .adjusted = start + wall_ahead};
@@ -578,9 +599,12 @@ TEST(Measurements, AReferenceClocksMeanReachesBackToTheOneBefore) {
                            .age = floor<std::chrono::seconds>(raw - mean_at) + 3s,
                            .spread = 2s};
     const WallReading clocks{.wall = raw + start + step, .adjusted = start + step};
-    const ReferenceNews news = reference.read(
-        {.bound = kBound, .updated = UtcTime{start + polled}, .interval = 2s, .measurement = mean},
-        1, clocks, clocks, 100);
+    const ReferenceNews news = reference.read({.bound = kBound,
+                                               .updated = UtcTime{start + polled},
+                                               .interval = 2s,
+                                               .measurement = mean,
+                                               .is_numbered = raw < 22s},
+                                              1, clocks, clocks, 100);
     if (raw < 10s) continue;
     ASSERT_GE(news.value().utc.latest, UtcTime{raw + start}) << raw / 1ms;
   }
