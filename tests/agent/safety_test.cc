@@ -563,6 +563,20 @@ TEST(Safety, ARestartedAgentKnowsOfAnUntestedStepOfTheWallClock) {
   EXPECT_EQ(site.run(2s).wrong, 0);
 }
 
+TEST(Safety, ARestartedAgentKeepsNoSpanAcrossStepsThatItDidNotSee) {
+  Site site(3, 1);
+  FakeHost& host = site.hosts[0];
+  site.loss = 1;
+  host.offset -= 200ms;  // it was frozen
+  host.wall_steps = -1s + 200ms;
+  site.restart(host);
+  site.run(1s);
+  EXPECT_FALSE(site.span(host));
+  site.loss = 0;
+  site.run(2s);
+  EXPECT_TRUE(healthy(site.run(1s)));
+}
+
 TEST(Safety, APartingCarriesTheSpanOverWhicheverClockJumped) {
   Site site(3, 1);
   site.loss = 1;

@@ -94,6 +94,22 @@ TEST_F(ClockFaults, NoStepBackThatAReaderHasSeenHidesOneForward) {
   EXPECT_LT(clock.now().half_width(), 25ms);
 }
 
+// The step back may be the sum of a longer one and of a step forward after a freeze.
+TEST_F(ClockFaults, AnyStepThatNoAgentRecordsRefusesReads) {
+  Host host(page, {clocks.name(0)});
+  const spanclk::Clock clock(page);
+  for (const Duration step : {-800ms, 20ms}) {
+    host.page().publish_wall_steps(host.clock().wall_steps());
+    host.sync();
+    std::this_thread::sleep_for(450ms);
+    EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+    clocks.jump(0, Hand::wall, step);
+    EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
+    host.page().publish_wall_steps(host.clock().wall_steps());
+    EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+  }
+}
+
 // A thread that reads all the time, and can be held up wherever it is, as by the scheduler.
 class BusyReader {
  public:

@@ -32,6 +32,15 @@ class WallSteps {
   std::optional<Duration> sum_;
 };
 
+// The sum keeps no history. So if no agent was there to see them one by one, any change of it may
+// hide a step forward behind one back. A running agent records a step at once, and has usually
+// written the slot within two polls.
+inline bool steps_went_unwatched(const Slot& slot, LocalTime now, Duration recorded, Duration sum) {
+  constexpr Duration kTwoPolls = 400ms;
+  return sum != recorded &&
+         now - std::max(slot.estimate.as_of, slot.baseline.reading.counter) > kTwoPolls;
+}
+
 // The last sum that an agent covered before it saw a step back. A reader that missed both would
 // otherwise find the agent's sum unchanged.
 struct Summit {

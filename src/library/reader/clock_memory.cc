@@ -73,8 +73,8 @@ std::optional<ClockMemory::Findings> ClockMemory::observe(Version version, const
     if (!last_.compare_exchange_strong(last, kept.get())) return std::nullopt;
     std::ignore = kept.release();
   }
-  return Findings{seen.went_back, seen.owed,
-                  !seen.went_back && seen.owed == 0ns && seen.sum == seen.covered};
+  return Findings{seen.went_back || steps_went_unwatched(slot, now.counter, seen.covered, seen.sum),
+                  seen.owed, !seen.went_back && seen.owed == 0ns && seen.sum == seen.covered};
 }
 
 }  // namespace sc

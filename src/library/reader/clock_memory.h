@@ -22,7 +22,9 @@ class ClockMemory {
   ~ClockMemory();
 
   struct Findings {
-    bool went_back = false;  // both clocks were behind the slot, though they may have caught up
+    // Both clocks were behind the slot, though they may have caught up. Or the wall clock has
+    // stepped with no agent to watch it.
+    bool broken = false;
     // What the counter may have lost, by steps forward of the wall clock that the slot doesn't
     // cover. No step back that the handle has seen hides one.
     Duration lost{};

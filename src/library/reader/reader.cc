@@ -273,8 +273,8 @@ std::optional<Reader::Checked> Reader::read_record(ClockMemory::Version memory,
     now.markers.boot = slot.baseline.reading.markers.boot;
   const auto findings = memory_.observe(memory, own, now, loaded.wall_steps, loaded.summit, source);
   if (!findings) return std::nullopt;
-  const auto [went_back, lost, settled] = *findings;
-  if (went_back) return Checked{{Refusal::clock_break, {}}, now};
+  const auto [broken, lost, settled] = *findings;
+  if (broken) return Checked{{Refusal::clock_break, {}}, now};
   const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
   const SlotRead result = read_slot(slot, now, limit, loaded.more.held);
   return Checked{lost > 0ns ? cover_step(result, slot, now, lost, limit) : result, now, settled};
