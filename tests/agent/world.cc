@@ -245,7 +245,7 @@ void World::answer(const Packet& request, Duration arrived) {
   Response response =
       server.responder.respond(request.bytes, LocalTime{at_rate(arrived, servers_ppm)},
                                {server.oscillator, ticks}, service, buffer);
-  if (response.handback) {
+  if (response.handback && response.handback->wanted) {
     response.handback->from = Address::v4(request.host, kFirstPort);
     server.handbacks.push_back(*response.handback);
   }

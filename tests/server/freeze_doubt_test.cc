@@ -33,6 +33,11 @@ class AfterAStep : public testing::Test {
     run(0ms, {});
   }
 
+  void hear_host(WallClock wall_clock, const Address& from = Address::v4(100, 1)) {
+    keeper.on_wall_clock({.from = from, .received = {7, now}, .wall_clock = wall_clock});
+  }
+  void run_beside_a_stepped_site(Duration length) { run(length, {"4", "5"}, /*in_doubt=*/true); }
+
   // Only the peers listed answer. Those in doubt give no time.
   void run(Duration length, const Names& peers, bool in_doubt = false) {
     const LocalTime end = now + length;
@@ -48,6 +53,7 @@ class AfterAStep : public testing::Test {
         const Span span = around(behind[name]);
         PollReply reply{std::get<Poll>(letter->message).nonce, letter->to, theirs, theirs, kEra};
         reply.in_doubt = in_doubt;
+        reply.hosts = peers_hosts;
         if (!in_doubt)
           reply.answers = {{Scope::cluster, kClusterScope, {span.latest, span.earliest}}};
         keeper.on_message(letter->to, reply, now, mail);
@@ -80,6 +86,7 @@ class AfterAStep : public testing::Test {
   Duration steps{};
   Duration lost{};                         // by this server's counter
   std::map<std::string, Duration> behind;  // what each peer's has lost
+  HostNews peers_hosts;
   Mail mail;
   Timekeeper keeper{roster.members.front(), {}, 1, {{7, now}}};
   OscillatorId first = keeper.oscillator();
@@ -139,6 +146,68 @@ TEST_F(AfterAStep, TheDoubtOutlastsARestart) {
 TEST_F(AfterAStep, TwoServersOfAnotherSiteThatStepsTooClearIt) {
   step(false);
   run(0ms, {"4", "5"}, /*in_doubt=*/true);
+  EXPECT_TRUE(cleared());
+}
+
+TEST_F(AfterAStep, NotIfTheClusterHasHostsAndNoneOfThemStepped) {
+  hear_host(WallClock::steady);
+  step(false);
+  hear_host(WallClock::steady);
+  run_beside_a_stepped_site(400ms);
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, NorIfOnlyPeersKnowOfThoseHostsAndNoneIsHeardAfterTheThaw) {
+  peers_hosts.asked_ago = 1min;
+  run(0ms, {"2"});
+  peers_hosts = {};
+  step(false);
+  run_beside_a_stepped_site(400ms);
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, AHostMayStepALittleEarlier) {
+  hear_host(WallClock::stepped);
+  run(120ms, {});
+  step(false);
+  run_beside_a_stepped_site(0ms);
+  EXPECT_TRUE(cleared());
+}
+
+TEST_F(AfterAStep, OrALittleLaterOrAskOnlyAnotherServer) {
+  hear_host(WallClock::steady);
+  step(false);
+  run_beside_a_stepped_site(120ms);
+  EXPECT_FALSE(given());
+  peers_hosts.stepped_ago = 1ms;
+  run(0ms, {"2"}, /*in_doubt=*/true);
+  run(0ms, {});
+  EXPECT_TRUE(cleared());
+}
+
+TEST_F(AfterAStep, AHostsOlderStepClearsNothing) {
+  hear_host(WallClock::stepped);
+  run(240ms, {});
+  step(false);
+  run_beside_a_stepped_site(400ms);
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, NorDoesTheStepOfAnAgentOnAServersMachine) {
+  roster.members.back().wan_address = Address::v4(6, 7000);
+  configure();
+  hear_host(WallClock::steady);
+  step(false);
+  hear_host(WallClock::stepped, Address::v4(6, 1));
+  run_beside_a_stepped_site(400ms);
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, HostsThatDoNotSayOrCanNoLongerReadAreNotWaitedFor) {
+  hear_host(WallClock::unsaid);
+  peers_hosts.asked_ago = kEra.readable_for() + 1s;
+  step(false);
+  run_beside_a_stepped_site(0ms);
   EXPECT_TRUE(cleared());
 }
 

@@ -154,6 +154,18 @@ TEST_F(Responding, AsksNoMoreHostsOfAnotherSiteThanItWillCount) {
   EXPECT_TRUE(wants(3));
 }
 
+TEST_F(Responding, PassesUpEveryStepOfAHostAndOnlyASampleOfOtherRequests) {
+  const auto passed = [&](WallClock wall_clock) {
+    const auto handback = respond(seal_request({.wall_clock = wall_clock}, host_keys())).handback;
+    return handback && !handback->wanted && handback->wall_clock == wall_clock;
+  };
+  EXPECT_FALSE(passed(WallClock::unsaid));
+  EXPECT_TRUE(passed(WallClock::steady));
+  EXPECT_FALSE(passed(WallClock::steady));
+  EXPECT_TRUE(passed(WallClock::stepped));
+  EXPECT_TRUE(passed(WallClock::stepped));
+}
+
 TEST_F(Responding, ListsAddressesAndFloorsAsTheHostNeedsThem) {
   auto roster = roster_of({{"a", 12}, {"b", 2}});
   roster->settings.floors = {{"a", "b", 3ms}};

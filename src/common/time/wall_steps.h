@@ -14,6 +14,9 @@
 
 namespace sc {
 
+// Wall clocks that are set for one reason, as after a thaw, all step within this.
+inline constexpr Duration kStepsTogether = 250ms;
+
 // What the counter may have lost since the sum was `before`.
 inline Duration lost_time(Duration before, Duration sum) {
   return std::clamp<Duration>(sum - before, 0ns, kLongestElapsed);

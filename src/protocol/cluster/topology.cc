@@ -17,6 +17,7 @@ Topology::Topology(const Roster& roster) {
   const Settings& settings = roster.settings;
   for (const Member& member : roster.members) {
     site_of_[member.id()] = member.site_id();
+    ips_.insert({member.address.ip, member.wan_address.ip});
     Site& site = sites_[member.site_id()];
     site.favoured = settings.anchor_sites.empty() || has(settings.anchor_sites, member.site);
   }

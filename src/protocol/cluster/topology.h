@@ -3,6 +3,7 @@
 // What keeping and steering time need of a roster, worked out once.
 
 #include <map>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -17,6 +18,8 @@ class Topology {
 
   // 0 for a server that is no member.
   SiteId site_of(ServerId server) const;
+  // At that IP address, on any port.
+  bool has_server_at(const Address& address) const { return ips_.contains(address.ip); }
   // All 0 for a site that gives no time.
   PerScope<ScopeId> scopes_of(SiteId site) const;
   // The other sites that give time.
@@ -35,6 +38,7 @@ class Topology {
   };
 
   std::unordered_map<ServerId, SiteId> site_of_;
+  std::set<decltype(Address::ip)> ips_;
   std::map<SiteId, Site> sites_;
   std::map<std::pair<SiteId, SiteId>, Duration> floors_;
 };

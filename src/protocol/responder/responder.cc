@@ -26,6 +26,7 @@ Handback handback_of(const HostRequest& request, uint64_t key, const Instant& re
   handback.clock = request.host;
   handback.present = request.present;
   handback.searching = request.searching_ms * 1ms;
+  handback.wall_clock = request.wall_clock;
   return handback;
 }
 
@@ -63,6 +64,14 @@ void Responder::set_keys(ServerKeys keys) { keys_ = std::move(keys); }
 // The counter may have stood still, and the control thread has yet to find out.
 bool Responder::in_doubt(const Service& service) const {
   return service.wall_steps && lost_time(*service.wall_steps, wall_steps_) > 0ns;
+}
+
+// The control thread needs every step, and only a sign now and then that there are hosts at all.
+bool Responder::is_news(WallClock wall_clock, LocalTime received) {
+  if (wall_clock != WallClock::steady) return wall_clock == WallClock::stepped;
+  if (abs(received - told_of_hosts_) < kLoadPeriod) return false;
+  told_of_hosts_ = received;
+  return true;
 }
 
 // Both take far longer to make than a reply does.
@@ -166,8 +175,9 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
                       std::span{buffer}.first(std::min(request.size(), buffer.size())));
   append(room, mac_of(room.filled(), asked.secret));
   Response response{.reply = room.filled(), .sighting = sighting_of(asked)};
-  if (service.wants_handback) {
+  if (service.wants_handback || is_news(host.wall_clock, received)) {
     response.handback = handback_of(host, asked.header.host_key, {now.oscillator, received});
+    response.handback->wanted = service.wants_handback;
     if (auto& echo = response.handback->echo_replied) echo->oscillator ^= service.salt;
   }
   return response;

@@ -70,6 +70,7 @@ class Responder {
   bool open(ByteView packet, Asked& asked) const;
   std::optional<Sighting> sighting_of(const Asked& asked) const;
   bool in_doubt(const Service& service) const;
+  bool is_news(WallClock wall_clock, LocalTime received);
   void follow(const Service& service);
   HostReply reply_at(LocalTime received, const Instant& now, const Service& service);
   void tell_time(const Service& service, LocalTime received, const Instant& now,
@@ -85,6 +86,7 @@ class Responder {
   ClusterTime told_time_;
   Pacer pacer_;
   Duration wall_steps_{};
+  LocalTime told_of_hosts_;
   ResponderCounts counts_;
 };
 

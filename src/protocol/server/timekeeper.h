@@ -41,6 +41,7 @@ class Timekeeper {
   void on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out);
   void on_message(ServerId from, const Pins& pins, LocalTime received, Mail& out);
   void on_departure(const Departure& departure) { polls_.on_departure(departure); }
+  void on_wall_clock(const Handback& handback);
   void on_handback(const Handback& handback);
   void on_timer(Mail& out);
   LocalTime next_timer() const { return next_round_; }
@@ -82,6 +83,7 @@ class Timekeeper {
                     Mail& out);
   Duration own_floor(SiteId site) const;
   void learn_from(SiteId site, const PeerAnswer& given);
+  void try_to_clear_doubt();
   void hear_in_doubt(ServerId from, const PollReply& reply, const Link& exchange, Mail& out);
 
   Member self_;
@@ -99,6 +101,7 @@ class Timekeeper {
   std::optional<ClusterTime> resumed_at_;
   uint64_t ended_era_ = 0;  // the note's, if a host is in a later one; peers can't give it back
   FreezeDoubt freeze_;
+  HostSteps hosts_;
   std::map<SiteId, Floor> floors_;
   // These are tied to one oscillator.
   OscillatorId oscillator_ = 0;  // the id that peers know

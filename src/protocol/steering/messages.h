@@ -32,6 +32,19 @@ struct PeerAnswer {
   }
 };
 
+// How long ago any server heard from a host, and from one that had just stepped. See HostSteps.
+struct HostNews {
+  std::optional<Duration> asked_ago;
+  std::optional<Duration> stepped_ago;
+
+  bool operator==(const HostNews&) const = default;
+  void fields(auto& visit) { visit(asked_ago, stepped_ago); }
+  bool valid() const {
+    const auto is_age = [](Duration age) { return age >= 0ns && age <= kLargestDuration / 8; };
+    return is_age(asked_ago.value_or(0ns)) && is_age(stepped_ago.value_or(0ns));
+  }
+};
+
 struct PollReply {
   uint64_t nonce = 0;
   OscillatorId oscillator = 0;
@@ -43,10 +56,11 @@ struct PollReply {
   Duration floor{};  // between the two servers, by the replier's roster; 0 if it has disproved that
   bool in_doubt = false;  // its counter may have stood still; see FreezeDoubt
   uint64_t utc_list = 0;  // see UtcKeeper::agreed_list
+  HostNews hosts;
 
   void fields(auto& visit) {
     visit(nonce, oscillator, received, replied, era, answers,
-          later(utc, floor, in_doubt, utc_list));
+          later(utc, floor, in_doubt, utc_list, hosts));
   }
   bool valid() const { return plausible(received) && plausible(replied) && floor >= 0ns; }
 };

@@ -54,12 +54,15 @@ struct HostRequest {
   uint32_t aim_ns = 0;                 // its site's aim, as it has moved it; 0: it has none
   // Until it has asked other sites for frames and found none: the longest until it asks again.
   uint32_t searching_ms = 0;
+  WallClock wall_clock = WallClock::unsaid;
 
   void fields(auto& visit) {
     visit(nonce, host, site, listing, draw, era, times, echo_replied, heard, card, present,
-          retired<Duration>(), round_trip_us, later(aim_ns, searching_ms));
+          retired<Duration>(), round_trip_us, later(aim_ns, searching_ms, wall_clock));
   }
-  bool valid() const { return listing <= Listing::servers_site; }
+  bool valid() const {
+    return listing <= Listing::servers_site && wall_clock <= WallClock::stepped;
+  }
   double drift_ppm() const { return drift_bound_ppm(era.oscillator_ppm, era.slew_ppm); }
   size_t least_size() const { return listing == Listing::none ? kTimePacket : kDirectoryPacket; }
 };

@@ -71,6 +71,10 @@ struct PresentTime {
   void fields(auto& visit) { visit(span, basis); }
 };
 
+// Whether a host's wall clock has stepped forward within kStepsTogether. Remote reads don't say,
+// nor do agents of 0.4.0.
+enum class WallClock : uint8_t { unsaid, steady, stepped };
+
 // A host's own spans, which every request carries. They rebuild time on servers that rebooted.
 struct Handback {
   uint64_t key = 0;  // the id of the host key that signed it
@@ -85,6 +89,8 @@ struct Handback {
   OscillatorId clock =
       0;  // the host's, which has one vote however many addresses it uses; 0: unknown
   Duration searching{};  // as in HostRequest
+  WallClock wall_clock = WallClock::unsaid;
+  bool wanted = true;  // false: it was passed on only for `wall_clock`
 };
 
 }  // namespace sc

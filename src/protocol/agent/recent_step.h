@@ -1,0 +1,26 @@
+#pragma once
+
+// Whether the host's wall clock has just stepped forward, which each request tells the servers.
+
+#include "common/time/wall_steps.h"
+#include "protocol/sync/service.h"
+
+namespace sc {
+
+class RecentStep {
+ public:
+  void observe(Duration sum) { is_undated_ |= steps_.observe(sum) > 0ns; }
+
+  // A step is dated by the first request after it.
+  WallClock report(LocalTime now) {
+    if (std::exchange(is_undated_, false)) at_ = now;
+    return at_ && abs(now - *at_) <= kStepsTogether ? WallClock::stepped : WallClock::steady;
+  }
+
+ private:
+  WallSteps steps_;
+  bool is_undated_ = false;
+  std::optional<LocalTime> at_;
+};
+
+}  // namespace sc
