@@ -5,6 +5,6 @@ Found by a tester of the time core, a model. Three sites had 4, 6 and 4 hosts. W
 **Cause, by reading; it was not traced.** Each server counts the hosts that it hears within 400 ms of the first, and hosts ask their own site first. So that site's servers can hear only the six, which agree.
 Two servers of one site are then a source for all others. [The argument](../../../docs/safety.md) assumes that most of those that a server hears are right, but the manual had said most of all hosts.
 
-**Open, for lack of time.** No fix was tried, and nothing shows that none is possible. One to try: a server takes no vote while another site's servers report one that misses it. That can't help while the other sites are slower or cut off.
+**Fix.** A server without a span now [hears a sample of every site's hosts](../../a-sample-of-every-site.md).
 
-**Test.** The case `one_sites_wrong_hosts_set_the_time`, which was wrong in 3 runs of 5, and its control in none.
+**Tests.** The case `one_sites_wrong_hosts_set_the_time`, which was wrong in 3 runs of 5, and the scenarios `one-sites-hosts-jump-alike` and `a-large-sites-hosts-jump-alike`.

@@ -3,9 +3,18 @@
 Left by [an earlier fix](step-back-hides-step-forward.md), whose author, a model, pointed it out. With no agent, the wall
 clock stepped back by 1 s. The host was then frozen for 200 ms, and its wall clock set right. Reads were out of order by about that much.
 
-**Not fixed.** Two runs can't be told apart: this one, and one in which the wall clock only steps back by 800 ms. The kernel
+**Cause.** Two runs can't be told apart: this one, and one in which the wall clock only steps back by 800 ms. The kernel
 keeps the sum of the steps and no history, so each clock reads the same in both. A timer with `TFD_TIMER_CANCEL_ON_SET`
 tells that there was a step, but not how many, nor of what size, and a handle that is opened afterwards has none. So the only
 safe answer is to refuse after any step at all, which would end the promise that a step back changes no span.
 
-**Test.** The case `steps_that_no_handle_saw`, which is expected to fail.
+**Fix.** We gave that promise up for hosts without an agent. A read fails if the sum of the steps differs from the page's, and the slot is over 0.4 s old.
+Without that age, every host would refuse for the moment that its agent takes to record a step. A host that is cut off or polls slowly now does.
+
+That alone was not enough, by reading: an agent that then started would record the sum, and keep the span. So it drops one that it inherits across any step.
+
+The check lies on the path that only a step leads to. In three runs each, taken in turn on a busy machine, `spanclock_now` cost 1.12 to 1.22 times `clock_gettime`, against 1.13 to 1.20 before.
+
+**Left.** Steps that cancel exactly, and all three events within 0.4 s of the last sync.
+
+**Tests.** The case `steps_that_no_handle_saw`, `ClockFaults.AnyStepThatNoAgentRecordsRefusesReads` and `Safety.ARestartedAgentKeepsNoSpanAcrossStepsThatItDidNotSee`.
