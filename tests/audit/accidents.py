@@ -13,6 +13,7 @@ from old_disks import HOSTS_CALL_WITHIN, reboot_on, set_walls_right
 from record import MS, SECOND, real_time
 
 ENOUGH_HOSTS = 3  # to hand the time back with nobody's word
+AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 
 
 def reboot(director: Director, nodes: Iterable[Node]) -> None:
@@ -56,7 +57,7 @@ def survivor_is_cut_off(director: Director) -> None:
     reboot(director, [node for node in rest if not node.is_host])
     time.sleep(while_readable(director, 2))
     if cluster.status()["steerer"]:
-        cluster.admin("recover", "--no-host-survived", "--yes", timeout=2)
+        cluster.admin("recover", *AT_ONCE, timeout=2)
     for host in cluster.hosts:
         cluster.start(host)
     director.sleep(1, min(director.plan.seconds_to_refuse, 5))  # its span may be past the limit
@@ -65,7 +66,7 @@ def survivor_is_cut_off(director: Director) -> None:
         director.end_faults()
         director.await_steerer()
         time.sleep(HOSTS_CALL_WITHIN)
-        cluster.admin("recover", "--no-host-survived", "--yes", timeout=20)
+        cluster.admin("recover", *AT_ONCE, timeout=20)
 
 
 def survivor_is_overlooked(director: Director) -> None:
@@ -191,6 +192,10 @@ def steerer_runs_wild_in_the_wait(director: Director) -> None:
         return
     survivor = director.pick_host()
     cluster.kill(survivor)
+    for server in cluster.servers + cluster.spares:
+        cluster.power_off(server)
+        # Past the saved horizon, so that the count alone holds the era back.
+        cluster.bend(server, "wall", 100 * SECOND)
     reboot(director, [node for node in cluster.nodes if node is not survivor])
     director.await_steerer()
     wild = director.steerer

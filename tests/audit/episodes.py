@@ -221,6 +221,11 @@ def everything_reboots(director: Director) -> None:
         cluster.start(node)
     director.await_steerer()
     cluster.admin("recover", "--no-host-survived", "--yes")
+    if by < 0:  # no era may begin yet, so the operator sets the wall clocks right
+        time.sleep(2)
+        for server in cluster.servers + cluster.spares:
+            cluster.bend(server, "wall", -by)
+    cluster.admin("recover", "--no-host-survived", "--trust-wall-clocks", "--yes")
 
 
 def storm(director: Director) -> None:

@@ -9,7 +9,8 @@ namespace sc::test {
 namespace {
 
 TEST(Seen, ThatIsDamagedStopsAWordThatRestsOnItAndIsLeftAsItIs) {
-  const TestCluster cluster({.servers = 1});
+  TestCluster cluster({.servers = 1});
+  lower_feature_level(cluster);
   const Path seen = cluster.dir() / "admin.toml.seen";
   must(replace_file(seen, as_bytes(""), Sync::none));
   EXPECT_TRUE(ended(cluster.admin({"status"}), 0, "admin.toml.seen can't be kept"));
@@ -53,7 +54,8 @@ TEST(Seen, ThatCannotBeWrittenIsReported) {
 }
 
 TEST(Seen, ThatCannotBeWrittenStopsAWordThatRestsOnItButNoRepeatOfFound) {
-  const TestCluster cluster({.servers = 1});
+  TestCluster cluster({.servers = 1});
+  lower_feature_level(cluster);
   create_directory(cluster.dir() / "admin.toml.seen.new");
   EXPECT_TRUE(
       ended(cluster.admin({"recover", "--no-host-survived", "--trust-wall-clocks", "--yes"}), 1,

@@ -1,5 +1,7 @@
 #include "checks.h"
 
+#include "platform/config/layout.h"
+#include "protocol/quorum/records.h"
 #include "spanclock/spanclock.h"
 
 namespace sc::test {
@@ -56,6 +58,21 @@ void add(TestCluster& cluster, const std::string& name) {
   cluster.start(name);
   ASSERT_TRUE(ended(adding.finish(), 0, "is a member"));
   cluster.await_healthy();
+}
+
+void lower_feature_level(TestCluster& cluster) {
+  const auto members = cluster.members();
+  cluster.down();
+  cluster.reboot();
+  for (const std::string& name : members) {
+    const Path state = state_file(Layout(cluster.dir()).data_dir(name));
+    quorum::DiskRecord disk =
+        quorum::read_stored(as_bytes(must(read_file(state))), {}).disk.value();
+    disk.configuration.value().settings.feature_level = kDatedErasLevel - 1;
+    disk.state.head.membership = quorum::digest_of_configuration(disk.configuration);
+    must(replace_file(state, quorum::written(disk), Sync::none));
+  }
+  cluster.up();
 }
 
 OrderWatch::OrderWatch(const TestCluster& cluster) {

@@ -22,6 +22,9 @@ void await_sync(const TestCluster& cluster, const std::string& host = "h1");
 // Lays a server out, starts it, and waits until it is a member that gives time.
 void add(TestCluster& cluster, const std::string& name);
 
+// Reboots the cluster on disks that say what those of 0.4.0 would: that it is at feature level 2.
+void lower_feature_level(TestCluster& cluster);
+
 // Reads every host in turn until destroyed, and fails the test if a read is refused or two reads
 // contradict their real order.
 class OrderWatch {

@@ -9,6 +9,8 @@ namespace {
 
 using testing::ElementsAre;
 
+const Words kTrusting{"recover", "--no-host-survived", "--trust-wall-clocks", "--yes"};
+
 Duration lead_of(const TestCluster& cluster) {
   const auto span = spanclock({"now", "--json", "--page", cluster.page()}).json();
   return span.at("earliest_ns").get<int64_t>() * 1ns -
@@ -96,7 +98,7 @@ TEST(Recover, GivesTimeAgainOnceASecondServerHasItFromThreeHosts) {
   await_sync(cluster);
 }
 
-TEST(Recover, SkipsTheWaitForHostsOnlyOnTheOperatorsWordAndTellsTheLeadFirst) {
+TEST(Recover, SkipsTheWaitOnlyOnTheWordThatStatusNamesAndKeepsTheDate) {
   TestCluster cluster;
   black_out(cluster, {"s1", "s2", "s3"});
   nlohmann::json waits;
@@ -104,34 +106,42 @@ TEST(Recover, SkipsTheWaitForHostsOnlyOnTheOperatorsWordAndTellsTheLeadFirst) {
     waits = cluster.status().at("waits");
     return std::ranges::any_of(waits, [](const auto& wait) { return wait.at("left_ns") > 60e9; });
   })) << waits;
-  EXPECT_TRUE(ended(cluster.admin({"status", "--check"}), 4, "--no-host-survived"));
+  EXPECT_TRUE(ended(cluster.admin({"status", "--check"}), 4,
+                    "`spanclock recover --no-host-survived --trust-wall-clocks`, which vouches"));
   EXPECT_TRUE(ended(cluster.admin({"recover"}), 0, "no time to give yet"));
-  EXPECT_TRUE(ended(cluster.admin({"recover", "--no-host-survived"}), 1, "lead the wall clocks"));
-  EXPECT_TRUE(ended(cluster.admin({"recover", "--no-host-survived", "--yes"}), 0));
-  cluster.await_healthy();
-  EXPECT_TRUE(eventually([&] { return ended(cluster.admin({"recover"}), 0, "Stamps lead"); }));
+  EXPECT_TRUE(ended(cluster.admin({"recover", "--no-host-survived"}), 1, "counts that down"));
+  EXPECT_TRUE(
+      ended(cluster.admin({"recover", "--no-host-survived", "--yes"}), 0, "--trust-wall-clocks`"));
+  EXPECT_TRUE(ended(cluster.admin(kTrusting), 0, "Recovered"));
+  cluster.start("h1");
+  await_sync(cluster);
+  EXPECT_LT(std::chrono::abs(lead_of(cluster)), 1s);
+  EXPECT_THAT(cluster.admin({"status"}).out, Not(HasSubstr("lead the date")));
 }
 
-TEST(Recover, TrustsNoWallClockWithADiskThatMissedAnEraWhichItHasSeen) {
-  TestCluster cluster({.servers = 1});
-  const Path state = state_file(Layout(cluster.dir()).data_dir("s1"));
-  const Words trusting{"recover", "--no-host-survived", "--trust-wall-clocks", "--yes"};
-  black_out(cluster, {"s1"});
-  const std::string backup = must(read_file(state));
-  ASSERT_TRUE(ended(cluster.admin({"recover", "--no-host-survived", "--yes"}), 0, "Recovered"));
-  cluster.kill("s1");
-  cluster.reboot();
-  must(replace_file(state, as_bytes(backup), Sync::none));
-  cluster.start("s1");
-  ASSERT_TRUE(
-      eventually([&] { return ended(cluster.admin({"status"}), 0, "--no-host-survived"); }));
-  EXPECT_TRUE(ended(cluster.admin(trusting), 1, "old copies"));
-  EXPECT_TRUE(ended(cluster.admin({"recover", "--no-host-survived", "--yes"}), 0, "Recovered"));
+TEST(Recover, TrustsWallClocksWithADiskThatMissedAnEraOnlyIfNoneCanHaveLed) {
+  for (const bool old_level : {true, false}) {
+    TestCluster cluster({.servers = 1});
+    if (old_level) lower_feature_level(cluster);
+    const Path state = state_file(Layout(cluster.dir()).data_dir("s1"));
+    black_out(cluster, {"s1"});
+    const std::string backup = must(read_file(state));
+    ASSERT_TRUE(ended(cluster.admin(kTrusting), 0, "Recovered"));
+    cluster.kill("s1");
+    cluster.reboot();
+    must(replace_file(state, as_bytes(backup), Sync::none));
+    cluster.start("s1");
+    ASSERT_TRUE(
+        eventually([&] { return ended(cluster.admin({"status"}), 0, "--no-host-survived"); }));
+    EXPECT_TRUE(
+        ended(cluster.admin(kTrusting), old_level ? 1 : 0, old_level ? "old copies" : "Recovered"));
+  }
 }
 
 TEST(Recover, BeginsNoEraWhileASilentServerIsUnaccountedFor) {
   TestCluster cluster({.servers = 8});
   black_out(cluster, {"s1", "s2", "s3", "s4", "s5", "s6", "s7"});
+  EXPECT_TRUE(eventually([&] { return ended(cluster.admin({"status"}), 0, "--down s8`"); }));
   EXPECT_TRUE(ended(cluster.admin({"recover", "--no-host-survived", "--yes"}), 1, "--down s8"));
   EXPECT_TRUE(ended(cluster.admin({"recover", "--no-host-survived", "--trust-wall-clocks", "--down",
                                    "s8", "--yes"}),

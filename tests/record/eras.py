@@ -1,6 +1,6 @@
 """eras.py SEED SECONDS: reboots of any machines, so that eras end, with cut-off survivors, and with
 takeovers, changes and a lying counter during the wait. A run has either restored disks or wrong
-wall clocks. The drift bound is high, so that the wait is 13 s and not 17 minutes.
+wall clocks. The drift bound is high, so that the wait is about a minute and not 18.
 
 Every read is judged for order (B1, C4). Once faults end, reads must work again within the longest
 wait (C37, C42). FORGE_NS=1000000000 shows that the check can fail. OLD is as in load.py."""
@@ -18,7 +18,8 @@ seed, end = int(sys.argv[1]), time.monotonic() + float(sys.argv[2])
 R = random.Random(seed)
 SHAPES = "3 33 2 22 222 5 32 21 30 1 111 4 321".split()
 shape = [int(c) for c in SHAPES[seed % len(SHAPES)]]
-LONGEST_WAIT = 120
+# The saved horizon adds 55 s. Below feature level 3 the lead of a missed era adds 103 s.
+LONGEST_WAIT = 120 + 55 + (103 if os.environ.get("OLD") else 0)
 PACES = "", "", "--frame-ms=500 --takeover-ms=1500", "--poll-ms=2000", "--takeover-ms=60"
 KINDS = "order commit_wait overwide too_slow too_fast ids".split()
 
@@ -95,9 +96,11 @@ with Rig(
             tell(words, "exits", w.admin(*words.split(), t=2))
             backups.clear()  # the cluster rightly waits if a host knows of a change that they lack
         if not survivors and R.random() < 0.5 and w.status().get("waits"):
-            rc = w.admin("recover", "--yes", "--no-host-survived", t=10)
-            tell("recover exits", rc)
-            backups.clear()  # as the runbook says
+            trust = ["--trust-wall-clocks"] * (not wrong_walls and R.random() < 0.7)
+            rc = w.admin("recover", "--yes", "--no-host-survived", *trust, t=10)
+            tell("recover", trust, "exits", rc)
+            if old:  # its era may add to a lead
+                backups.clear()
         until(lambda: hosts and w.now(hosts[0]), R.uniform(0, 20))
         tell("heal")
         w.heal()

@@ -90,7 +90,7 @@ with Rig(
 
     unsaving, afterwards, steps = collections.Counter(), [], collections.deque(ROTATION)
     references = R.sample(w.core, 3 if len(w.core) >= 3 else 1) if UTC else []
-    walls_right = not os.environ.get("CLOCKS")
+    walls_behind: collections.Counter[str] = collections.Counter()  # the furthest they have been
     wild, pool = set(), ThreadPoolExecutor()
 
     def snap(what, **k):
@@ -136,7 +136,6 @@ with Rig(
         return any(sum(w.site[n] == x for n in ms) >= (1 if x in unmasked else 2) for x in sites)
 
     def stop(ns, how, disk=None):
-        global walls_right
         with guard:
             # a wall clock that is wrong after the reboot
             ns = list(ns)
@@ -161,7 +160,8 @@ with Rig(
                 else w.kill(*ns, how=signal.SIGTERM if how == "term" else signal.SIGKILL)
             )
             if how == "off" and rtc:
-                walls_right = False
+                for n in ns:
+                    walls_behind[n] = max(walls_behind[n] - rtc, 0)
                 [w.bend(n, lambda c: c.__setitem__(7, c[7] + rtc)) for n in ns]
             if how == "off" or disk:
                 rebooted.update(ns)
@@ -701,8 +701,12 @@ with Rig(
 
         def recover():
             until(lambda: w.status().get("steerer"), 15)
-            trust = ["--trust-wall-clocks"] * (walls_right and R.random() < 0.5)
-            command("era", "recover", "--yes", "--no-host-survived", *trust, t=15).join()
+            word = "recover", "--yes", "--no-host-survived"
+            if R.random() < 0.5:  # this alone must wait for the date
+                command("era", *word, t=15).join()
+            for n in list(walls_behind):
+                w.jump(n, wall=walls_behind.pop(n))
+            command("era", *word, "--trust-wall-clocks", t=15).join()
             until(lambda: all(w.now(h) for h in hosts), 5)
 
         afterwards.append(recover)

@@ -63,9 +63,9 @@ def found(release: Path) -> None:
 def go_on(release: Path) -> None:
     before = json.loads((release / "ran/status.json").read_text())
     with restored(release, ran=True) as nodes:
-        eventually(lambda: "--no-host-survived" in nodes.admin(THIS, "status").stdout,
+        eventually(lambda: "--trust-wall-clocks" in nodes.admin(THIS, "status").stdout,
                    "it asks whether a host has survived")
-        nodes.ask(THIS, "recover", "--no-host-survived", "--yes")
+        nodes.ask(THIS, "recover", "--no-host-survived", "--trust-wall-clocks", "--yes")
         nodes.await_health(THIS)
         after = nodes.ask(THIS, "status")
         expect_kept(before, after)

@@ -25,6 +25,8 @@ struct WallEstimate {
     return aged({span.earliest + rest, span.latest + rest}, widening, widening, era.rates());
   }
 
+  Duration lead() const { return span.center().time_since_epoch() - wall; }
+
   // Sums of such times can't overflow.
   static bool dated(Duration since_1970) {
     return since_1970 >= 0ns && since_1970 < kLargestDuration / 4 * 3;

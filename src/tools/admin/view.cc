@@ -104,19 +104,6 @@ void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& war
   }
 }
 
-// A wall clock that is behind shows a lead that isn't there, so the least counts.
-std::optional<std::string> lead_warning(const ClusterView& view) {
-  std::optional<Duration> lead;
-  for (const auto& [id, status] : view.statuses) {
-    if (status.span) lead = std::min(lead.value_or(status.lead), status.lead);
-  }
-  if (!lead || *lead <= kLeadWorthTelling) return std::nullopt;
-  return fmt::format(
-      "stamps lead the date by {}, of which steering takes back {} a day; order is not affected, "
-      "but don't set clocks by them",
-      duration_text(*lead), duration_text(Duration{24h} / 1'000'000 * view.era().slew_ppm));
-}
-
 // For when no server gives a reason of its own.
 Wait inferred_wait(const ClusterView& view) {
   // Only a member can recover, or any server that had been removed could evict the cluster.
@@ -347,6 +334,19 @@ std::vector<std::string> source_warnings(const Roster& roster) {
     }
   }
   return warnings;
+}
+
+// A wall clock that is behind shows a lead that isn't there, so the least counts.
+std::optional<std::string> lead_warning(const ClusterView& view) {
+  std::optional<Duration> lead;
+  for (const auto& [id, status] : view.statuses) {
+    if (status.span) lead = std::min(lead.value_or(status.lead), status.lead);
+  }
+  if (!lead || *lead <= kLeadWorthTelling) return std::nullopt;
+  return fmt::format(
+      "stamps lead the date by {}, of which steering takes back {} a day; order is not affected, "
+      "but don't set clocks by them",
+      duration_text(*lead), duration_text(Duration{24h} / 1'000'000 * view.era().slew_ppm));
 }
 
 std::vector<std::string> summarize_warnings(const ClusterView& view) {

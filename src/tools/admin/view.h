@@ -116,4 +116,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view);
 const char* name_of(Standing standing);
 const char* name_of(Scope scope);
 
+// Nothing while stamps read as the date.
+std::optional<std::string> lead_warning(const ClusterView& view);
+
 }  // namespace sc

@@ -1,6 +1,6 @@
 """Right: a new era begins above all earlier reads (C4, B1), also on a backup that missed one era
-which `--no-host-survived` began while stamps did not lead the date (docs/guarantees.md).
-Trigger: after the backup, takeover_ms is raised to 5000, which lengthens the lead of the missed
+that an operator's word began (docs/guarantees.md).
+Trigger: after the backup, takeover_ms is raised to 5000, which lengthens the holds of the missed
 era. refuse_ms is 3, to shorten the waits. The control leaves takeover_ms alone."""
 import sys
 import time
@@ -8,6 +8,7 @@ import time
 from world import World, disorder, until, verdict
 
 S, H = ["s1", "s2", "s3"], ["h1", "h2"]
+AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 with World() as w:
 
     def lead(what):
@@ -22,7 +23,7 @@ with World() as w:
             w.host(h, "east")
 
     def word():
-        said = w.admin("recover", "--no-host-survived", "--yes")
+        said = w.admin("recover", *AT_ONCE)
         return said.returncode == 0
 
     w.software_clocks()

@@ -1,8 +1,7 @@
 """Right: a new era begins above all earlier reads (C4, B1), also on a restored backup, given right
-wall clocks and no missed era "that --no-host-survived began while stamps led the date"
-(guarantees.md; runbook, "Every server has rebooted").
-Trigger: after the backup, two power cuts are waited out, each adding 80 s of lead; then the backup
-is restored. Nobody gives a word. refuse_ms is 3, to shorten the waits. The control restores a later
+wall clocks (guarantees.md; runbook, "Every server has rebooted").
+Trigger: after the backup, two power cuts are waited out; then the backup is restored.
+Nobody gives a word. refuse_ms is 3, to shorten the waits. The control restores a later
 backup. `defaults` (19 minutes) shows it with default settings."""
 import signal
 import sys
@@ -12,16 +11,16 @@ from world import World, disorder, until, verdict
 
 control, defaults = "control" in sys.argv, "defaults" in sys.argv
 S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
+AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 with World() as w:
-    if defaults:
-        signal.alarm(1500)
+    signal.alarm(1500 if defaults else 275)
 
     def hosts():
         for h in H:
             w.host(h, "east")
 
     def lead(what):
-        until(lambda: all(w.now(h) for h in H), 1200 if defaults else 30, "the hosts don't read")
+        until(lambda: all(w.now(h) for h in H), 1200 if defaults else 85, "the hosts don't read")
         time.sleep(2)
         span = until(lambda: w.now("h1"), 5, "h1 doesn't read")
         print(f"{what}: stamps lead the date by {span[0] / 1e9 - time.time():.1f} s", flush=True)
@@ -35,7 +34,7 @@ with World() as w:
         if word:
             until(lambda: w.status().get("steerer"), 20, "no steerer")
             until(
-                lambda: w.admin("recover", "--no-host-survived", "--yes").returncode == 0,
+                lambda: w.admin("recover", *AT_ONCE).returncode == 0,
                 20,
                 "recover fails",
             )
@@ -50,7 +49,7 @@ with World() as w:
     hosts()
     lead("founded")
     saved = backup()
-    power_cut(word=defaults)  # the stamps don't lead the date yet, so the runbook keeps the backup
+    power_cut(word=defaults)
     if control:
         saved = backup()
     power_cut(word=False)

@@ -26,6 +26,9 @@ with Net([3, 3], hosts=[3, 0], remote=False, burst=0, drift=0.1) as w:
         text = text.replace(f'/{name}"', f'/{name}-copy"').replace(f"#{w.num[name]}", f"#{number}")
         (w.D / f"{name}-copy.toml").write_text(text.replace(":7340", ":7350"))
         w.argv[name] = [*originals[name][:-1], w.D / f"{name}-copy.toml"]
+        # Its wall clock is fast, so that the copies' era begins at once, and far above the last.
+        w.num[f"{name}-copy"] = number
+        w.jump(f"{name}-copy", wall=1_200_000 * MS)
     w.start(*w.servers, *w.hosts)
     until(lambda: w.status().get("steerer"), 10, "the copies elect nobody")
     w.admin("recover", "--no-host-survived", "--yes", t=15)

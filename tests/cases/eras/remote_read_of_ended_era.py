@@ -40,9 +40,10 @@ with Net([5, 4], hosts=[1, 0], ppm=ppm, remote=False, burst=0, drift=0) as w:
     at_a, at_b = opened(w, "a"), opened(w, "b")
     old = until(lambda: read(at_a) and read(at_b), 5, "no remote read")
     w.cut(w.insite("b"))  # site b loses its link,
-    # and NTP steps site a, which ends the era (C27)
+    # and NTP steps site a, which ends the era (C27). The step passes the saved horizon, so that
+    # the wait is at its shortest.
     for n in [*near, "ha1"]:
-        w.jump(n, wall=2000 * MS)
+        w.jump(n, wall=100_000 * MS)
     sleep(wait * 0.9)
     until(lambda: (r := read(at_a)) and r[2] != old[2], wait * 0.3 + 20, "no new era")
     over = False

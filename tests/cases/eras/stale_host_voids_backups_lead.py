@@ -1,8 +1,9 @@
-"""Right: a new era begins above all earlier reads (C4, B1), also on a backup that was taken after
-the last `--no-host-survived` (docs/guarantees.md, "Assumptions"; the runbook).
-Trigger: stamps lead the date by two skipped waits, and the backup knows it. One later era is waited
-for. A host is cut off early in that era, and is back, too wide to read, when the backup is
-restored. refuse_ms is 3, to shorten the waits. In the control that host reboots with the others."""
+"""Right: a new era begins above all earlier reads (C4, B1), also on a backup that knows of a
+lead (docs/guarantees.md, "Assumptions").
+Trigger: stamps lead the date by 200 s, as the wall clocks were set back, and the backup knows it.
+One later era is waited for. A host is cut off early in that era, and is back, too wide to read,
+when the backup is restored. refuse_ms is 3, to shorten the waits. In the control that host reboots
+with the others."""
 import signal
 import sys
 import time
@@ -14,7 +15,7 @@ S, H = ["s1", "s2", "s3"], ["h1", "h2"]
 with World() as w:
 
     def lead(what):
-        until(lambda: all(w.now(h) for h in H), 30, "the hosts don't read")
+        until(lambda: all(w.now(h) for h in H), 85, "the hosts don't read")
         time.sleep(1)
         span = until(lambda: w.now("h1"), 5, "h1 doesn't read")
         print(f"{what}: stamps lead the date by {span[0] / 1e9 - time.time():.1f} s", flush=True)
@@ -24,19 +25,15 @@ with World() as w:
         for h in H:
             w.host(h, "east")
 
-    def word():
-        return w.admin("recover", "--no-host-survived", "--yes").returncode == 0
-
+    signal.alarm(220)
     w.software_clocks()
+    for s in S:
+        w.jump(s, wall=200 * 10**9)
     w.init(dict.fromkeys(S, "east"), "--refuse-ms", 3)
     power_on()
     lead("founded")
-    for _ in range(2):
-        w.power_off(*S, *H)
-        power_on()
-        until(lambda: w.status().get("steerer"), 20, "no steerer")
-        until(word, 20, "recover fails")
-        lead("--no-host-survived")
+    for s in S:
+        w.jump(s, wall=-200 * 10**9)
     time.sleep(2)
     backup = {s: w.state(s).read_bytes() for s in S}
     w.power_off(*S, *H)

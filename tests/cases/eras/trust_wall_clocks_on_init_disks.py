@@ -1,8 +1,7 @@
-"""Right: `recover --no-host-survived --trust-wall-clocks` is refused if most disks hold no span, or
-admin.toml.seen shows a later era than the disks (O12; runbook, "Every server has rebooted"), so
-that stamps never go back (B1, C4).
+"""Right: `recover --no-host-survived --trust-wall-clocks` is refused if most disks hold no span
+(O12; runbook, "Every server has rebooted"), and stamps never go back (B1, C4).
 Trigger: every machine reboots and the disks go back to the files from `init`. The control puts back
-a later backup of the first era instead, which the command does refuse."""
+a later backup of the first era instead, which holds a span, so that the word is taken."""
 import sys
 import time
 
@@ -10,6 +9,7 @@ from world import World, disorder, until, verdict
 
 control = sys.argv[1:] == ["control"]
 S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
+AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 with World() as w:
 
     def hosts():
@@ -33,13 +33,13 @@ with World() as w:
     if control:
         backup = {s: w.state(s).read_bytes() for s in S}
 
-    # A power cut, and the runbook's way on. The stamps now lead the date.
+    # A power cut, and the runbook's way on.
     w.power_off(*S, *H)
     w.start(*S)
     hosts()
     steerer()
     until(
-        lambda: w.admin("recover", "--no-host-survived", "--yes", "--timeout", 15).returncode == 0,
+        lambda: w.admin("recover", *AT_ONCE, "--timeout", 15).returncode == 0,
         20,
         "no second era",
     )
@@ -56,7 +56,7 @@ with World() as w:
     w.start(*S)
     hosts()
     steerer()
-    done = w.admin("recover", "--no-host-survived", "--trust-wall-clocks", "--yes", "--timeout", 15)
+    done = w.admin("recover", *AT_ONCE, "--timeout", 15)
     print(
         f"admin.toml.seen has era {seen}; recover exits {done.returncode}:",
         done.stdout.strip() or done.stderr.strip().splitlines()[-1],
@@ -66,9 +66,9 @@ with World() as w:
     time.sleep(1)
     count, worst = disorder(w.reads)
     verdict(
-        done.returncode == 0 or count,
+        (done.returncode == 0) != control or count,
         (
-            f"--trust-wall-clocks on restored disks: exit {done.returncode} (1 is right); "
+            f"--trust-wall-clocks on restored disks: exit {done.returncode}; "
             f"{count} of {len(w.reads)} reads lie below earlier ones, by up to {worst / 1000:.1f} s"
         ),
     )

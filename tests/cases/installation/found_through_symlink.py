@@ -9,6 +9,7 @@ from world import World, disorder, until, verdict
 
 control = sys.argv[1:] == ["control"]
 S, N, H = ["s1", "s2", "s3"], ["s4", "s5", "s6"], ["h1", "h2", "h3"]
+AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 with World() as w:
 
     def hosts():
@@ -39,13 +40,13 @@ with World() as w:
     steerer()
     reading()
 
-    # A power cut, and the runbook's way on. The stamps now lead the date.
+    # A power cut, and the runbook's way on.
     w.power_off(*S, *H)
     w.start(*S)
     hosts()
     steerer()
     until(
-        lambda: admin("recover", "--no-host-survived", "--yes", "--timeout", 15).returncode == 0,
+        lambda: admin("recover", *AT_ONCE, "--timeout", 15).returncode == 0,
         20,
         "no second era",
     )

@@ -14,6 +14,7 @@ control = sys.argv[1:] == ["control"]
 SERVERS, USER = ["s1", "s2", "s3"], 61001
 if os.getuid() != 0:
     sys.exit(2)
+AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 with World() as w:
     folder = w.dir / "operator"
 
@@ -47,10 +48,10 @@ with World() as w:
     print("the first found said:", done.stderr.strip())
     until(lambda: w.now("h1"), 10, "no time")
 
-    power_cut()  # after which a new era leads the date
+    power_cut()
     w.start(*SERVERS)
     w.host("h1", "east")
-    if operator("recover", "--no-host-survived", "--yes").returncode:
+    if operator("recover", *AT_ONCE).returncode:
         sys.exit(2)
     until(lambda: w.now("h1"), 10, "no new era")
 

@@ -12,6 +12,7 @@ from world import BIN, World, disorder, until, verdict
 
 control = sys.argv[1:] == ["control"]
 S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
+AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 with World() as w:
     etc, warnings = w.dir / "etc", []
 
@@ -66,13 +67,13 @@ with World() as w:
     removals = [admin("member", "remove", "s4").returncode for _ in range(2)]
     w.power_off("s4")
 
-    # A power cut, and the runbook's way on. The stamps now lead the date.
+    # A power cut, and the runbook's way on.
     w.power_off(*S, *H)
     w.start(*S)
     hosts()
     steerer()
     until(
-        lambda: admin("recover", "--no-host-survived", "--yes", "--timeout", 15).returncode == 0,
+        lambda: admin("recover", *AT_ONCE, "--timeout", 15).returncode == 0,
         20,
         "no second era",
     )

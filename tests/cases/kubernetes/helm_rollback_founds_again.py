@@ -1,12 +1,13 @@
 """Right: `found=true` founds on install only (O32), so that stamps never go back (B1).
-Trigger: `helm rollback clock 1`, after a power cut that also lost the servers' volumes, while
-stamps led the date. The control rolls back to revision 2. See kube.py for what it needs."""
+Trigger: `helm rollback clock 1`, after a power cut that also lost the servers' volumes.
+The control rolls back to revision 2. See kube.py for what it needs."""
 import sys
 
 from kube import CHART, Kube, finish, get, run, say
 
 revision = 2 if sys.argv[1:] == ["control"] else 1
 NODES = [f"node{n}" for n in (1, 2, 3)]
+AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 k = Kube(dict.fromkeys(NODES, "east-1"))
 k.install({"east": 3})
 k.healthy()
@@ -40,10 +41,10 @@ def lose_volumes():
         file.unlink()
 
 
-# A first power cut, and the runbook's way on. Stamps now lead the date.
+# A first power cut, and the runbook's way on.
 power_cut()
 k.wait(
-    lambda: k.admin("recover", "--no-host-survived", "--yes", "--timeout=10").returncode == 0,
+    lambda: k.admin("recover", *AT_ONCE, "--timeout=10").returncode == 0,
     40,
     "no second era",
 )
