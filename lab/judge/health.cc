@@ -31,7 +31,7 @@ std::vector<Health> health_of_hosts(const Situation& situation, const Scenario& 
     const NodeSituation& node = situation.nodes[id];
     if (!node.host || node.targeted) continue;
     Health& host = hosts[id];
-    host.site_stopped = scenario.sites[node.site].servers > 0 && running[node.site] == 0;
+    host.site_stopped = gives_time(scenario, node.site) && running[node.site] == 0;
     for (const Scope scope : scopes_read(scenario)) {
       host.by_cluster[scope] = reach.binds(id, node.site, scope, Scope::cluster);
       host.bound[scope] = host.by_cluster[scope] || reach.binds(id, node.site, scope, scope);

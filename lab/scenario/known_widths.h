@@ -1,7 +1,7 @@
 #pragma once
 
-// The ways in which the product is known to be wider than the judge's rule allows. Each is a defect.
-// Whoever mends one deletes it here, and the swarm then fails on it like on any other.
+// The ways in which the product is known to be wider than the judge's rule allows. Each is a
+// defect. Whoever mends one deletes it here, and the swarm then fails on it like on any other.
 
 #include <array>
 #include <cstdint>
@@ -12,12 +12,13 @@ namespace sc::lab {
 enum class KnownWidth : uint8_t {
   cut_off_scope,     // of a site or region whose servers reach no majority of the cluster
   half_broken_site,  // others pay for servers that run, but are slow or partly out of reach
-  host_stays_away,   // from nearer servers that serve again
+  host_stays_away,   // from servers in reach that are narrow enough, since it asks others
+  liar_in_a_pair,    // a site of two that has had a liar is slow to narrow again
 };
 
 // As `too_wide` spells them.
-inline constexpr std::array<std::string_view, 3> kKnownWidths{"cut-off-scope", "half-broken-site",
-                                                              "host-stays-away"};
+inline constexpr std::array<std::string_view, 4> kKnownWidths{"cut-off-scope", "half-broken-site",
+                                                              "host-stays-away", "liar-in-a-pair"};
 
 inline std::string_view name_of(KnownWidth kind) {
   return kKnownWidths.at(static_cast<size_t>(kind));

@@ -10,6 +10,7 @@ namespace {
 // A lost packet doubles a host's drift, and the swarm loses up to 6% of its exchanges.
 constexpr double kQuantile = 0.9;
 constexpr Duration kShortestStretch = 1s;
+constexpr Duration kNoChain = 24h;
 
 Duration round_trip(const Situation& calm, SiteIndex a, SiteIndex b) {
   return calm.path(a, b).delay + calm.path(b, a).delay;
@@ -19,20 +20,23 @@ Duration floors(const Scenario& scenario, SiteIndex a, SiteIndex b) {
   return 2 * scenario.settings.floor(id_of(scenario.sites[a].name), id_of(scenario.sites[b].name));
 }
 
-// The largest slack between two of `sites`, each pair by its best chain through the others.
-Duration diameter(const Scenario& scenario, const Situation& calm,
-                  const std::vector<SiteIndex>& sites) {
+// For each ordered pair of `sites`, the least sum of `length` over a chain of links.
+std::vector<Duration> shortest(const std::vector<SiteIndex>& sites, const Linked& linked,
+                               const auto& length) {
   const size_t count = sites.size();
-  std::vector<Duration> best(count * count);
-  for (size_t i = 0; i < best.size(); ++i)
-    best[i] = slack(scenario, calm, sites[i / count], sites[i % count]);
+  std::vector<Duration> best(count * count, kNoChain);
+  for (size_t i = 0; i < best.size(); ++i) {
+    const SiteIndex from = sites[i / count];
+    const SiteIndex to = sites[i % count];
+    if (!linked || linked(from, to)) best[i] = length(from, to);
+  }
   for (size_t via = 0; via < count; ++via) {
     for (size_t i = 0; i < best.size(); ++i) {
       best[i] = std::min(best[i], best[i - i % count + via] + best[via * count + via] +
                                       best[via * count + i % count]);
     }
   }
-  return std::ranges::max(best);
+  return best;
 }
 
 }  // namespace
@@ -45,29 +49,60 @@ Duration slack(const Scenario& scenario, const Situation& calm, SiteIndex a, Sit
   return round_trip(calm, a, b) + calm.path(a, b).jitter - (wrong ? 0ns : floors(scenario, a, b));
 }
 
-Duration network_allows(const Scenario& scenario, SiteIndex site, Scope scope) {
+Duration diameter(const Scenario& scenario, const Situation& calm,
+                  const std::vector<SiteIndex>& sites, const Linked& linked) {
+  const std::vector<Duration> best = shortest(
+      sites, linked, [&](SiteIndex a, SiteIndex b) { return slack(scenario, calm, a, b); });
+  return best.empty() ? 0ns : std::ranges::max(best);
+}
+
+Duration worst_ring(const Scenario& scenario, const Situation& calm,
+                    const std::vector<SiteIndex>& sites, const Linked& linked) {
+  const size_t count = sites.size();
+  const std::vector<Duration> step = shortest(sites, linked, [&](SiteIndex a, SiteIndex b) {
+    return (slack(scenario, calm, a, b) + calm.path(a, b).delay - calm.path(b, a).delay) / 2;
+  });
+  Duration worst{};
+  std::vector<Duration> longest = step;  // of the walks of `steps` steps
+  for (size_t steps = 2; steps <= count; ++steps) {
+    std::vector<Duration> next(longest.size(), -kNoChain);
+    for (size_t i = 0; i < next.size(); ++i) {
+      for (size_t via = 0; via < count; ++via)
+        next[i] = std::max(next[i], longest[i - i % count + via] + step[via * count + i % count]);
+      if (i / count == i % count) worst = std::max(worst, next[i] / static_cast<int64_t>(steps));
+    }
+    longest = std::move(next);
+  }
+  return worst;
+}
+
+Duration beyond_geography(const Scenario& scenario, SiteIndex site) {
   const Settings& settings = scenario.settings;
   const Situation calm = calm_situation(scenario, {});
-  const auto scope_of = [&](SiteIndex of) {
-    return settings.scopes_of(id_of(scenario.sites[of].name))[scope];
-  };
-  std::vector<SiteIndex> sites;
   Duration hop = kLargestDuration;
   Duration longest_trip{};
   for (SiteIndex other = 0; other < scenario.sites.size(); ++other) {
-    if (scenario.sites[other].servers == 0) continue;
-    const Path& path = calm.path(site, other);
+    if (!gives_time(scenario, other)) continue;
     longest_trip = std::max(longest_trip, round_trip(calm, site, other));
-    if (scope_of(other) == scope_of(site)) sites.push_back(other);
-    if (other == site || scenario.sites[site].servers == 0)
-      hop = std::min(hop, (slack(scenario, calm, site, other) + path.jitter) / 2);
+    if (other == site || !gives_time(scenario, site))
+      hop = std::min(hop, (slack(scenario, calm, site, other) + calm.path(site, other).jitter) / 2);
   }
-  // Two sites share half of their slack, unless one of them has priority.
-  const Duration geography =
-      diameter(scenario, calm, sites) / (settings.anchor_sites.empty() ? 4 : 2);
   const Duration drift = scaled(settings.host_poll + settings.frame_period + longest_trip,
                                 drift_bound_ppm(settings.oscillator_ppm, settings.slew_ppm) / 1e6);
-  return geography + hop + scenario.machines.reply_cost / 2 + drift + kReadMargin;
+  return hop + scenario.machines.reply_cost / 2 + drift + kReadMargin;
+}
+
+Duration network_allows(const Scenario& scenario, SiteIndex site, Scope scope) {
+  const auto scope_of = [&](SiteIndex of) {
+    return scenario.settings.scopes_of(id_of(scenario.sites[of].name))[scope];
+  };
+  std::vector<SiteIndex> sites;
+  for (SiteIndex other = 0; other < scenario.sites.size(); ++other) {
+    if (gives_time(scenario, other) && scope_of(other) == scope_of(site)) sites.push_back(other);
+  }
+  const Duration widest = diameter(scenario, calm_situation(scenario, {}), sites, {});
+  return geography(widest, !scenario.settings.anchor_sites.empty()) +
+         beyond_geography(scenario, site);
 }
 
 CalmCheck::CalmCheck(const Scenario& scenario) : scenario_(&scenario) {

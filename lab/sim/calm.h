@@ -3,6 +3,7 @@
 // Holds the widths of calm stretches against what the network allows. The limits that apply under
 // faults are milliseconds wide, so a regression of tens of microseconds would hide in them.
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,23 @@ namespace sc::lab {
 // The quickest of several exchanges has about half of the mean jitter. One wrong floor discredits
 // them all.
 Duration slack(const Scenario& scenario, const Situation& calm, SiteIndex a, SiteIndex b);
+
+// Which pairs of sites have a link that works. If it is empty, all do.
+using Linked = std::function<bool(SiteIndex, SiteIndex)>;
+// The largest slack between two of `sites`, each pair by its best chain of links through the
+// others. It is a day if some pair has none.
+Duration diameter(const Scenario& scenario, const Situation& calm,
+                  const std::vector<SiteIndex>& sites, const Linked& linked);
+// The largest mean one-way slack around any ring of `sites`. Their widths must cover that ring's
+// sum, which among three lopsided links may take a third more than any pair does.
+Duration worst_ring(const Scenario& scenario, const Situation& calm,
+                    const std::vector<SiteIndex>& sites, const Linked& linked);
+// Two sites share half of their slack, unless one of them has priority.
+inline Duration geography(Duration diameter, bool priority) {
+  return diameter / (priority ? 2 : 4);
+}
+// A host's hop to a server, the drift between two updates, and the margin.
+Duration beyond_geography(const Scenario& scenario, SiteIndex site);
 
 // The half-width that geography, one hop to a server and the drift between two updates leave a host
 // of `site` with. It shares no arithmetic with the product.

@@ -160,7 +160,8 @@ class Drafter {
     key("start_spread_ms", dice_.one_of({0, 100, 100, 1000}));
   }
 
-  // A host may be two links from an anchor, and a second of drift from its last news.
+  // The limits that bind most reads come from the network. These two are for where a known defect
+  // breaks those: a host may be two links from an anchor, and a second of drift from its last news.
   void write_expectations() {
     const double drift_ms =
         drift_bound_ppm(shape_.oscillator_ppm, shape_.oscillator_ppm * 3 / 2) / 1000;
@@ -169,6 +170,7 @@ class Drafter {
     table("[expect]");
     key("settled", true);
     key("leeway", true);
+    key("network_limit", true);
     key("max_stall_s", 3);
     key("calm_width_factor", 2);
     key("final_half_width_ms", usual_ms);

@@ -1,6 +1,6 @@
 // Faults that are milder than a crash, and harder for that: a machine that was frozen, a server
-// that still answers, a site that only the other servers can't hear. Each is drawn whole, and has
-// its stretch of the run to itself.
+// that still answers, a site that only the other servers can't hear, a witness that is a little
+// wrong. Each is drawn whole, and has its stretch of the run to itself.
 
 #include <fmt/format.h>
 
@@ -27,6 +27,8 @@ class Mishap : Incident {
       ordeal_.unlinked = true;
     } else if (kind <= 6 && 2 * site_.servers < shape_.servers) {
       length = hasty_recover();
+    } else if (kind <= 7 && site_.hosts > 3 && ordeal_.subtle_liars.empty()) {
+      length = wild_witness();
     } else {
       length = gray_server();
     }
@@ -54,6 +56,17 @@ class Mishap : Incident {
     add(0, kLength, "isolate", aim("servers:100%@" + site_.name) + "from = \"servers\"\n");
     add(dice_.one_of({0.1, 1.0, 4.0}), -1, "recover", fmt::format("site = \"{}\"\n", site_.name));
     return kLength;
+  }
+
+  // All servers reboot, and one of the hosts that hand the time back has jumped meanwhile: by more
+  // than any limit on width, and by so little that a readable span could cover both times.
+  double wild_witness() {
+    const double away = dice_.one_of({0.1, 1.0});
+    const double by_ms = dice_.either_sign(dice_.magnitude(20, 120));
+    add(0, away, "kill", aim("all-servers") + "reboot = true\n");
+    add(away / 2, -1, "jump",
+        fmt::format("{}clock = \"all\"\nby_ms = {}\n", aim("hosts:1@" + site_.name), by_ms));
+    return away + kOperatorSeconds + shape_.short_era_wait();
   }
 
   // It is slow or half cut off, perhaps as one of the last two that run in its site.

@@ -1,39 +1,61 @@
 #pragma once
 
-// Once no fault has been in force for 3 s, every read succeeds and is within the limit.
-// This says which reads that rule binds, by whom the faults hit and what `status` says. It knows
-// nothing of how the product works. docs/internals/simulator.md gives the three exceptions.
+// Says which reads the rule of judge/reach.h binds, and what its exceptions allow them, by whom the
+// faults hit and what `status` says. It knows nothing of how the product works.
+// docs/internals/simulator.md gives the exceptions.
 
+#include <deque>
 #include <map>
 
 #include "common/base/vectors.h"
 #include "judge/health.h"
+#include "judge/reach.h"
 #include "scenario/director.h"
 
 namespace sc::lab {
 
+// The grounds on which a read is bound. Each binds all that the last one does, as strictly or more.
+enum class Ground : uint8_t {
+  untouched,   // by a majority of the cluster that no fault has hit at all
+  in_reach,    // by one that faults have only taken routes from
+  own_voters,  // or by such a majority of the scope's own voters
+};
+inline constexpr std::array kGrounds{Ground::untouched, Ground::in_reach, Ground::own_voters};
+
 class Leeway {
  public:
   // `scenario` must outlive it. `offset` is D at the start, and `trip` the longest round trip.
-  Leeway(const Scenario& scenario, Duration offset, Duration trip)
-      : scenario_(&scenario), offset_(offset), trip_(trip), sites_(scenario.sites.size()) {}
+  Leeway(const Scenario& scenario, Duration offset, Duration trip);
+  Leeway(const Leeway&) = delete;
+  Leeway& operator=(const Leeway&) = delete;
 
-  void on_situation(const Situation& situation) { nodes_ = situation.nodes; }
+  void on_situation(const Situation& situation);
   void on_strike(size_t number, const Strike& strike);
-  void on_unmasked(const std::vector<std::string>& sites) { unmasked_ = sites; }
-  void on_new_era();  // which owes the old one no width
+  void on_settings(const Settings& settings);  // of the newest frame
+  void on_new_era();                           // which owes the old one no width
   // At 0, and then every few milliseconds. `waiting`: `status` names a command, or counts down.
   void advance(RunTime now, bool waiting);
 
   // By how much the host's half-width may pass the limit. Nothing if its reads are not bound.
-  std::optional<Duration> of(NodeId host, Scope scope) const;
-  // Whether `site` has two steered servers, and a sound link to the hosts of `home`.
-  bool serves(SiteIndex site, SiteIndex home) const {
-    return sites_[site].serves && linked(home, site);
+  std::optional<Duration> of(NodeId host, Scope scope, Ground ground = Ground::untouched) const;
+  // What an outage has left the site so far, whether or not its hosts are bound.
+  Duration excess(SiteIndex site, Scope scope, Ground ground) const {
+    return view(ground).sites[site].excess[scope];
   }
+  // The sites in that scope of the host's of which it reaches two steered servers.
+  std::vector<SiteIndex> sources(NodeId host, Scope scope, Ground ground) const;
+  // The sites in that scope of `home` that have two steered servers.
+  std::vector<SiteIndex> steered(SiteIndex home, Scope scope, Ground ground) const;
+  const Reach& reach(Ground ground) const { return view(ground).reach; }
+  uint64_t version() const { return version_; }  // of the last three
   // How many of its servers a host must hear.
   int needed(SiteIndex site) const { return has(unmasked_, scenario_->sites[site].name) ? 1 : 2; }
-  bool quiet() const { return strikes_.empty() && now_ >= waited_at_ + kGrace; }
+  bool quiet() const { return strikes_.empty() && !waits(); }
+  bool state_lost() const { return trouble_.state_lost; }
+  // Whether a fault of the last 3 s slowed packets, dropped some, or left a site one server.
+  bool half_broken() const;
+  // Whether a server has lied in a site of two, in this era.
+  bool pair_disputed() const { return pair_disputed_; }
   // Since when no fault has been in force, or has stood in the way of a frame; or kEndOfTime.
   RunTime faultless_since() const { return faultless_since_; }
   RunTime frames_due_since() const { return due() ? std::max(changed_, waited_at_) : kEndOfTime; }
@@ -43,36 +65,61 @@ class Leeway {
     PerScope<Duration> excess;     // what exception 2 allows now
     PerScope<Duration> inherited;  // and allowed as the trouble began
     Duration way_back{};           // of the time from afar, if it has too few hosts of its own
-    int members = 0, sound = 0, sound_hosts = 0;  // sound: no fault has hit them for 3 s
-    bool gives_time = false;                      // its members are enough to be believed
-    bool serves = false;                          // and enough of them are steered
+  };
+  struct View {
+    std::vector<SiteState> sites;
+    std::vector<bool> hit;  // for each node, by the strikes that count on this ground
+    Reach reach{{}, {}, {}};
+  };
+  struct Census {
+    int members = 0;
+    int sound = 0, sound_hosts = 0;  // that no fault has hit for 3 s
   };
 
+  const View& view(Ground ground) const { return views_.at(static_cast<size_t>(ground)); }
+  View& view(Ground ground) { return views_.at(static_cast<size_t>(ground)); }
+  static Scope voters(Scope scope, Ground ground) {
+    return ground == Ground::own_voters ? scope : Scope::cluster;
+  }
+  const std::vector<NodeSituation>& nodes() const { return situations_.back().first.nodes; }
+  bool waits() const { return now_ < waited_at_ + kGrace; }
+  bool gives_time(SiteIndex site) const { return census_[site].members >= needed(site); }
+  bool serves(SiteIndex site, Scope scope, Ground ground) const {
+    return !waits() && reach(ground).steered(site, voters(scope, ground));
+  }
+  bool due() const;
+  bool exchanged(NodeId a, NodeId b) const;  // for the last 3 s, over links that no fault has hit
+  void forget_the_past();
+  void survey();
   void mark(Strike& strike);
-  void note_outage(int members);
-  void allow(SiteState& site, Duration elapsed);
-  bool due() const { return std::ranges::any_of(sites_, &SiteState::serves); }
-  bool linked(SiteIndex a, SiteIndex b) const { return !has(cut_, {a, b}) && !has(cut_, {b, a}); }
-  int sound_in_reach(SiteIndex home) const;
+  void note_outage();
+  void note_steps_beside_cuts();
+  void allow(SiteIndex at, Ground ground, Duration elapsed);
 
   const Scenario* scenario_;
   Duration offset_;
   Duration trip_;
-  std::vector<SiteState> sites_;
-  std::vector<NodeSituation> nodes_;
+  std::array<View, kGrounds.size()> views_;
+  std::vector<Census> census_;  // by site
   std::vector<std::string> unmasked_;
+  std::vector<Region> regions_;
+  // Those of the last 3 s, each with its end once that is known.
+  std::deque<std::pair<Situation, std::optional<RunTime>>> situations_;
   std::map<size_t, Strike> strikes_;           // in force, or ended in the last 3 s
-  std::vector<bool> hit_;                      // by those, for each node
-  std::vector<std::array<SiteIndex, 2>> cut_;  // and the links
+  std::vector<std::array<SiteIndex, 2>> cut_;  // the links that those hit
+  bool stale_ = true;                          // any of the above has changed since the survey
+  bool pair_disputed_ = false;
+  uint64_t version_ = 0;
   RunTime now_{}, faultless_since_{};
   RunTime changed_{};  // when a fault last began or ended
   RunTime waited_at_ = -kEndOfTime;
   Duration rising_{};  // for how long D may have risen in this era
   struct {             // the latest faults, from one quiet moment to the next
     RunTime since{};
-    bool state_lost = false;           // a server lost its clock or disk, or the roster changed
-    std::map<size_t, Duration> steps;  // that nobody could test, by strike
-    double apart = 0;                  // ppm by which survivors of a lost majority part
+    bool state_lost = false;            // a server lost its clock or disk, or the roster changed
+    std::map<size_t, Duration> steps;   // that nobody could test, by strike
+    std::map<size_t, Duration> unseen;  // steps and freezes beside a cut, which may hide them
+    double apart = 0;                   // ppm by which survivors of a lost majority part
   } trouble_;
 };
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <iosfwd>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct SwarmOptions {
 
 struct SwarmResult {
   std::map<uint64_t, std::vector<std::string>> failures;  // by seed; those of safety come first
+  // The seeds in which reads were too wide by each known defect, which fails no seed.
+  std::map<std::string, std::set<uint64_t>> known;
   std::map<std::string, uint64_t> counts;  // of faults by kind, and of what the runs held
 };
 
@@ -29,6 +32,9 @@ SwarmResult run_swarm(const SwarmOptions& options);
 
 // The scenario of a seed. If it fails, without each fault that the failure doesn't need.
 std::string explain_seed(uint64_t seed);
+
+// Whether it is of an answer that was wrong, and not of one that was wide, late or missing.
+bool is_wrong_answer(const std::string& failure);
 
 // The start of a failure's text, up to its figures.
 std::string kind_of_failure(const std::string& failure);

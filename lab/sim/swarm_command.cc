@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <iostream>
 #include <optional>
 #include <thread>
@@ -31,15 +32,26 @@ int swarm(const SwarmArguments& arguments) {
         std::cout << fmt::format("{:>14} {}\n", of_kind, kind);
     }
   }
-  std::map<std::string, std::vector<uint64_t>> by_kind;
-  for (const auto& [seed, failures] : result.failures)
-    by_kind[kind_of_failure(failures.front())].push_back(seed);
-  for (const auto& [kind, seeds] : by_kind)
-    std::cout << fmt::format("FAILED: {} seeds, first {}: {}\n", seeds.size(), seeds.front(), kind);
+  for (const auto& [kind, seeds] : result.known)
+    std::cout << fmt::format("known: {} seeds, first {}: {}\n", seeds.size(), *seeds.begin(), kind);
+  std::map<std::pair<bool, std::string>, std::vector<uint64_t>> by_kind;
+  size_t wrong = 0;
+  for (const auto& [seed, failures] : result.failures) {
+    const auto found = std::ranges::find_if(failures, is_wrong_answer);
+    const bool is_wrong = found != failures.end();
+    by_kind[{is_wrong, kind_of_failure(is_wrong ? *found : failures.front())}].push_back(seed);
+    wrong += is_wrong ? 1 : 0;
+  }
+  for (const auto& [kind, seeds] : by_kind) {
+    std::cout << fmt::format("FAILED: {} seeds, first {}: {}{}\n", seeds.size(), seeds.front(),
+                             kind.first ? "WRONG ANSWER: " : "", kind.second);
+  }
   if (result.failures.empty()) {
     std::cout << fmt::format("PASSED: all {} seeds\n", arguments.options.seeds);
     return 0;
   }
+  std::cout << fmt::format("Of {} seeds, {} gave a wrong answer, and {} failed otherwise\n",
+                           arguments.options.seeds, wrong, result.failures.size() - wrong);
   std::cout << fmt::format("For a failing seed's scenario file: spanclock-lab swarm --show {}\n",
                            result.failures.begin()->first);
   return 1;

@@ -3,49 +3,106 @@
 #include "sim/calm.h"
 
 namespace sc::lab {
+namespace {
 
-std::optional<Duration> WidthCheck::admit(const Read& read) {
-  const auto extra = leeway_->of(read.host, read.scope);
-  if (!extra) return std::nullopt;
-  const Node& host = (*nodes_)[read.host];
-  const Duration limit = scenario_->expect.max_half_width.value_or(scenario_->settings.refuse);
-  ++bound_;
-  if (read.span && read.span->half_width() <= limit + *extra) {
-    excused_ += read.span->half_width() > limit ? 1 : 0;
-    return extra;
-  }
-  // An outage may leave a span that is too wide to be read.
-  if (!read.span && *extra > 0ns &&
-      network_allows(*scenario_, host.site, read.scope) + detour(read.host) + *extra >=
-          scenario_->settings.refuse) {
-    ++excused_;
-    return std::nullopt;
-  }
-  const std::string kind =
-      fmt::format("reads {} {}", read.span ? "too wide" : "refused",
-                  leeway_->quiet() ? "with no fault in force" : "with steered servers in reach");
-  violations_[kind].add([&] {
-    const std::string who =
-        fmt::format("{} at {:.3f} s", name_in_scope(host, read.scope), to_seconds(read.began));
-    return !read.span ? who
-                      : fmt::format("{} had {:.3f} ms, where the limit is {:g} + {:.3f}", who,
-                                    to_ms(read.span->half_width()), to_ms(limit), to_ms(*extra));
-  });
-  return std::nullopt;
+constexpr Duration kLately = 1s;
+
+}  // namespace
+
+Duration WidthCheck::outer_limit() const {
+  return scenario_->expect.max_half_width.value_or(scenario_->settings.refuse);
 }
 
-Duration WidthCheck::detour(NodeId host) const {
-  const SiteIndex home = (*nodes_)[host].site;
-  if (leeway_->serves(home, home)) return 0ns;
-  const Situation calm = calm_situation(*scenario_, {});
-  Duration at_first = scenario_->sites[home].servers > 0 ? 0ns : kLargestDuration;
-  Duration now = kLargestDuration;
-  for (SiteIndex other = 0; other < scenario_->sites.size(); ++other) {
-    const Duration hop = slack(*scenario_, calm, home, other) / 2;
-    if (scenario_->sites[other].servers > 0) at_first = std::min(at_first, hop);
-    if (leeway_->serves(other, home)) now = std::min(now, hop);
+// Where no fault has hit the host or its servers, the scenario's own limit binds without a defect's
+// excuse. The other grounds bind more reads, to the network's limit if there is one.
+std::optional<WidthCheck::Bound> WidthCheck::bound_on(const Read& read, Ground ground) {
+  const auto extra = leeway_->of(read.host, read.scope, ground);
+  if (!extra) return std::nullopt;
+  if (ground == Ground::untouched) return Bound{outer_limit(), *extra};
+  if (scenario_->expect.network_limit)
+    return Bound{network_.of(read.host, read.scope, ground), *extra};
+  return Bound{outer_limit(), *extra};
+}
+
+bool WidthCheck::keeps(const Read& read, const Bound& bound) const {
+  if (read.span) return read.span->half_width() <= bound.limit + bound.extra;
+  // An outage may leave a span that is too wide to be read.
+  const Duration least =
+      network_allows(*scenario_, (*nodes_)[read.host].site, read.scope) + detour(read.host);
+  return bound.extra > 0ns && least + bound.extra >= scenario_->settings.refuse;
+}
+
+std::optional<Duration> WidthCheck::admit(const Read& read) {
+  std::optional<Duration> admitted;
+  std::optional<Bound> strictest;
+  for (const Ground ground : kGrounds) {
+    const auto bound = bound_on(read, ground);
+    if (!bound) continue;
+    bound_ += std::exchange(strictest, bound) ? 0 : 1;
+    if (!keeps(read, *bound)) {
+      blame(read, *bound, defect_behind(read, ground, *bound));
+      return admitted;
+    }
+    if (ground == Ground::untouched && read.span) admitted = bound->extra;
   }
-  return now == kLargestDuration ? 0ns : std::max(now - at_first, 0ns);
+  excused_ += strictest && (!read.span || read.span->half_width() > strictest->limit) ? 1 : 0;
+  return admitted;
+}
+
+// Whether two servers of a site in reach have just given spans that would do, with the way there.
+bool WidthCheck::could_be_served(const Read& read, Ground ground, const Bound& bound) const {
+  const SiteIndex home = (*nodes_)[read.host].site;
+  return std::ranges::any_of(leeway_->sources(read.host, read.scope, ground), [&](SiteIndex site) {
+    const Duration most = bound.limit + bound.extra - network_.hop(home, site) - kLateness;
+    return std::ranges::count_if(served_, [&](const auto& server) {
+             const auto [at, half_width] = server.second[read.scope];
+             return (*nodes_)[server.first].site == site && half_width > 0ns &&
+                    at + kLately > read.began && half_width <= most;
+           }) >= leeway_->needed(site);
+  });
+}
+
+std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground ground,
+                                                    const Bound& bound) {
+  if (ground == Ground::untouched) return std::nullopt;
+  const SiteIndex home = (*nodes_)[read.host].site;
+  const bool served_at_home = has(leeway_->sources(read.host, read.scope, ground), home);
+  // No defect makes a host wider than an outage of its site's servers would.
+  const Bound as_if_down{
+      outer_limit(), std::max({bound.extra, leeway_->excess(home, read.scope, Ground::untouched),
+                               leeway_->excess(home, read.scope, Ground::in_reach)})};
+  // A node that lost the time of a narrower scope has it again only from that scope's steered
+  // servers.
+  const bool never_told = !read.span && read.scope != Scope::cluster &&
+                          (ground == Ground::own_voters ? leeway_->state_lost() : !served_at_home);
+  if (!keeps(read, as_if_down) && !never_told) return std::nullopt;
+  if (ground == Ground::own_voters) return KnownWidth::cut_off_scope;
+  // Pins that a half-broken site has widened are slow to narrow after it has mended.
+  std::optional<RunTime>& last = half_broken_at_[read.scope];
+  const bool goes_on = last && *last + kLately > read.began;
+  if (!goes_on && could_be_served(read, ground, bound) &&
+      (leeway_->half_broken() || !served_at_home))
+    return KnownWidth::host_stays_away;
+  if (goes_on || leeway_->half_broken()) {
+    last = read.began;
+    return KnownWidth::half_broken_site;
+  }
+  return leeway_->pair_disputed() ? std::optional(KnownWidth::liar_in_a_pair) : std::nullopt;
+}
+
+void WidthCheck::blame(const Read& read, const Bound& bound, std::optional<KnownWidth> defect) {
+  const auto kind = [&] {
+    return fmt::format(
+        "reads {} {}", read.span ? "too wide" : "refused",
+        leeway_->quiet() ? "with no fault in force" : "with steered servers in reach");
+  };
+  (defect ? known_[*defect] : violations_[kind()]).add([&] {
+    const std::string who = fmt::format(
+        "{} at {:.3f} s", name_in_scope((*nodes_)[read.host], read.scope), to_seconds(read.began));
+    if (!read.span) return who;
+    return fmt::format("{} had {:.3f} ms, where the limit is {:.3g} + {:.3f}", who,
+                       to_ms(read.span->half_width()), to_ms(bound.limit), to_ms(bound.extra));
+  });
 }
 
 std::vector<std::string> WidthCheck::failures() const {

@@ -109,5 +109,15 @@ TEST_F(Hosts, OneServerInReachIsNotEnough) {
   EXPECT_EQ(bound(Scope::cluster), "abcde");
 }
 
+TEST_F(Hosts, OfTwoSitesThatShareOnlyAVoterNeitherIsSureToBeSteered) {
+  scenario.sites[3].only_votes = true;
+  for (const NodeId id : {6, 7, 8, 9}) situation.nodes[id].member = false;
+  EXPECT_EQ(bound(Scope::cluster), "abcde");
+  cut("a", "b");
+  EXPECT_EQ(bound(Scope::cluster), "");
+  cut("b", "d");
+  EXPECT_EQ(bound(Scope::cluster), "acde");
+}
+
 }  // namespace
 }  // namespace sc::lab

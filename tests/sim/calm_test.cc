@@ -37,6 +37,21 @@ TEST(Calm, TheNetworkAllowsGeographyOneHopAndSomeDrift) {
   EXPECT_NEAR(to_ms(network_allows(scenario, 3, Scope::cluster)), 1.5 + 1 + 0.11, 0.01);
 }
 
+TEST(Calm, ARingOfLopsidedLinksTakesMoreThanAnyPair) {
+  const auto ring_ms = [](std::string_view delays) {
+    const Scenario scenario = parse_scenario(fmt::format(R"(duration_s = 1
+      site = [{{name = "a", servers = 3}}, {{name = "b", servers = 3}}, {{name = "c", servers = 3}}]
+      link = [{{between = ["a", "b"], delay_ms = {0}}}, {{between = ["b", "c"], delay_ms = {0}}},
+              {{between = ["c", "a"], delay_ms = {0}}}])",
+                                                         delays),
+                                             "test.toml")
+                                  .value();
+    return to_ms(worst_ring(scenario, calm_situation(scenario, {}), {0, 1, 2}, {}));
+  };
+  EXPECT_NEAR(ring_ms("30"), 30, 0.01);
+  EXPECT_NEAR(ring_ms("[40, 20]"), 40, 0.01);
+}
+
 TEST(Calm, EachStretchIsJudgedOnItsOwnAndNothingBetween) {
   const Scenario scenario = three_sites("");
   const Duration allowed = network_allows(scenario, 0, Scope::cluster);

@@ -3,7 +3,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <filesystem>
+#include <set>
+
 #include "sim/simulation.h"
+#include "sim/swarm.h"
 
 namespace sc::lab {
 namespace {
@@ -47,6 +51,44 @@ TEST_F(CutOffSite, ExcusesNoOtherSite) {
 TEST_F(CutOffSite, ExcusesNoRefusal) {
   scenario.settings.refuse = 8ms;
   EXPECT_THAT(failures(), Contains("site_headline_half_width_ms = 5, but the run had inf"));
+}
+
+TEST_F(CutOffSite, IsBoundUnderTheLeewayToo) {
+  scenario.expect = {.max_half_width = 19ms, .leeway = true, .network_limit = true};
+  EXPECT_THAT(failures(), ElementsAre(HasSubstr("known defect cut-off-scope")));
+  scenario.expect.too_wide = {KnownWidth::cut_off_scope};
+  EXPECT_THAT(failures(), IsEmpty());
+}
+
+// The bystanders reach 8.5 ms.
+TEST(KnownWidths, NeverExcuseTheScenariosOwnLimitWhereNoFaultHasHit) {
+  Scenario scenario =
+      load_scenario(SOURCE_DIR "/tests/sim/faults/steering/longer-route-widens-other-sites.toml")
+          .value();
+  scenario.expect.max_half_width = 7ms;
+  EXPECT_THAT(simulate(scenario).failures, Contains(HasSubstr("with steered servers in reach")));
+}
+
+// The swarm passes every known kind, so some file must fail once one is mended.
+TEST(KnownWidths, EachHasAScenarioThatExpectsIt) {
+  std::set<KnownWidth> expected;
+  for (const auto& file :
+       std::filesystem::recursive_directory_iterator(SOURCE_DIR "/tests/sim/faults")) {
+    if (file.path().extension() != ".toml") continue;
+    const Scenario scenario = load_scenario(file.path()).value();
+    expected.insert(scenario.expect.too_wide.begin(), scenario.expect.too_wide.end());
+  }
+  EXPECT_EQ(expected.size(), kKnownWidths.size());
+}
+
+TEST(KnownWidths, TheSwarmTellsWrongAnswersFromWidths) {
+  const auto failures = [](const char* file) {
+    return simulate(load_scenario(fmt::format(SOURCE_DIR "/tests/cases/assumptions/{}.toml", file))
+                        .value())
+        .failures;
+  };
+  EXPECT_TRUE(is_wrong_answer(failures("unmasked-server-jumps").at(0)));
+  EXPECT_FALSE(is_wrong_answer(failures("sites-twenty-ms-apart").at(0)));
 }
 
 }  // namespace

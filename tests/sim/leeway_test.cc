@@ -66,8 +66,15 @@ class Leeways : public testing::Test {
     for (const NodeId id : servers) situation.nodes[id].member = false;
     leeway.on_situation(situation);
   }
-  double extra_ms(NodeId host, Scope scope = Scope::cluster) const {
-    const auto extra = leeway.of(host, scope);
+  size_t isolate(const std::vector<NodeId>& targets) {
+    Situation situation = calm_situation(scenario, nodes);
+    for (const NodeId id : targets) situation.nodes[id].isolated = situation.nodes[id].deaf = 1;
+    leeway.on_situation(situation);
+    return begin({.action = Action::isolate}, targets);
+  }
+  double extra_ms(NodeId host, Scope scope = Scope::cluster,
+                  Ground ground = Ground::untouched) const {
+    const auto extra = leeway.of(host, scope, ground);
     return extra ? to_ms(*extra) : kUnbound;
   }
 
@@ -100,20 +107,83 @@ TEST_F(Leeways, AHostOfASiteWithOneRunningServerIsBoundOnlyThroughAnother) {
   EXPECT_EQ(extra_ms(kHostOfB), 0);
 }
 
+TEST_F(Leeways, ACutOffSiteIsBoundByItsOwnVotersWithNoExcess) {
+  const size_t cut = isolate({0, 1, 2, 9, 10, 11});
+  run(60s);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::own_voters), 0);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), kUnbound);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::own_voters), kUnbound);
+  give_up({});
+  end(cut);
+  run(2980ms);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::own_voters), kUnbound);
+  run(20ms);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::own_voters), 0);
+}
+
+TEST_F(Leeways, AMajorityThatIsIsolatedWithItsHostsStillBindsThem) {
+  isolate({0, 1, 2, 3, 4, 5, kHostOfA});
+  run(10s);
+  EXPECT_EQ(extra_ms(kHostOfA), kUnbound);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::in_reach), 0);
+  EXPECT_EQ(extra_ms(kHostOfB, Scope::cluster, Ground::in_reach), kUnbound);
+}
+
+TEST_F(Leeways, ACutOffSiteCanNotTestItsOwnFreeze) {
+  isolate({0, 1, 2, 9, 10, 11});
+  suffer({.action = Action::freeze, .lasts = 100ms}, {0, 1, 2}, 100ms);
+  run(3s);
+  EXPECT_GT(extra_ms(kHostOfA, Scope::site, Ground::own_voters), 50);
+  EXPECT_LT(extra_ms(kHostOfA, Scope::site, Ground::own_voters), 60);
+}
+
+// The round trip between a and b is 16 ms, and 24 ms by way of c.
+TEST(NetworkLimit, FollowsTheScopeAndWhatWorksOfTheNetwork) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 30
+    site = [{name = "a", servers = 3, hosts = 1}, {name = "b", servers = 3}, {name = "c", servers = 3}]
+    link = [{between = ["a", "b"], delay_ms = 8}, {between = ["a", "c"], delay_ms = 6},
+            {between = ["b", "c"], delay_ms = 6}]
+    region = [{name = "ac", sites = ["a", "c"]}])",
+                                           "test.toml")
+                                .value();
+  const std::vector<Node> nodes = draw_nodes(scenario);
+  Leeway leeway(scenario, kOffset, kTrip);
+  NetworkLimit limit(scenario, nodes, leeway);
+  const auto limit_ms = [&](Scope scope) { return to_ms(limit.of(9, scope, Ground::own_voters)); };
+  leeway.on_situation(calm_situation(scenario, nodes));
+  leeway.advance(1s, false);
+  EXPECT_NEAR(limit_ms(Scope::site), 1, 0.1);
+  EXPECT_NEAR(limit_ms(Scope::region), 3 + 1, 0.1);
+  EXPECT_NEAR(limit_ms(Scope::cluster), 4 + 1, 0.1);
+  const Fault cut{.action = Action::cut, .between = {0, 1}};
+  leeway.on_strike(0, {&cut, 1s});
+  EXPECT_NEAR(limit_ms(Scope::cluster), 6 + 1, 0.1);
+  leeway.on_strike(0, {&cut, 1s, 2s});
+  const Fault kill{.action = Action::kill};
+  leeway.on_strike(1, {&kill, 9s, {}, {0, 1}});
+  EXPECT_NEAR(limit_ms(Scope::cluster), 4 + 6 + 1, 0.1);
+}
+
 TEST_F(Leeways, OneServerIsEnoughWhereThatIsDeclared) {
-  leeway.on_unmasked({"a"});
+  leeway.on_settings({.unmasked_sites = {"a"}});
   begin(kill, {0, 1});
   EXPECT_EQ(extra_ms(kHostOfA, Scope::site), 0);
 }
 
-TEST_F(Leeways, ALostMajorityOrAHostsOwnFaultLeavesNothingAfterThreeSeconds) {
+TEST_F(Leeways, APausedMajorityOrAHostsOwnFaultLeavesNothingAfterThreeSeconds) {
   for (const std::vector<NodeId>& targets : {std::vector<NodeId>{0, 3, 4, 6, 7}, {kHostOfA}}) {
-    suffer(kill, targets, 60s);
+    suffer(targets.size() > 1 ? Fault{.action = Action::pause} : kill, targets, 60s);
     run(2990ms);
     EXPECT_EQ(extra_ms(kHostOfA), kUnbound);
     run(10ms);
     EXPECT_EQ(extra_ms(kHostOfA), 0);
   }
+}
+
+TEST_F(Leeways, ARestartOfMostServersLeavesTheDrift) {
+  suffer(kill, {0, 3, 4, 6, 7}, 60s);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA), 63 * 0.35, 0.01);
 }
 
 TEST_F(Leeways, LostClocksLeaveTheirSiteTheDriftAndTheOffsetWhichFade) {

@@ -1,0 +1,64 @@
+#include "sim/network_limit.h"
+
+#include <algorithm>
+
+#include "sim/calm.h"
+
+namespace sc::lab {
+
+NetworkLimit::NetworkLimit(const Scenario& scenario, const std::vector<Node>& nodes,
+                           const Leeway& leeway)
+    : scenario_(&scenario),
+      nodes_(&nodes),
+      leeway_(&leeway),
+      calm_(calm_situation(scenario, {})),
+      has_priority_(!scenario.settings.anchor_sites.empty() ||
+                    std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+                      return !fault.anchor_sites.empty();
+                    })) {}
+
+Duration NetworkLimit::of(NodeId host, Scope scope, Ground ground) {
+  if (std::exchange(version_, leeway_->version()) != version_) limits_.clear();
+  const auto [known, is_new] = limits_.try_emplace({host, scope, ground});
+  if (is_new) known->second = derive(host, scope, ground);
+  return known->second;
+}
+
+Duration NetworkLimit::derive(NodeId host, Scope scope, Ground ground) const {
+  const SiteIndex home = (*nodes_)[host].site;
+  const Reach& reach = leeway_->reach(ground);
+  std::vector<SiteIndex> founded;
+  for (SiteIndex site = 0; site < scenario_->sites.size(); ++site) {
+    if (gives_time(*scenario_, site) && reach.share(home, site, scope)) founded.push_back(site);
+  }
+  const auto shared = [&](const std::vector<SiteIndex>& sites, const Linked& linked) {
+    return std::max(geography(diameter(*scenario_, calm_, sites, linked), has_priority_),
+                    worst_ring(*scenario_, calm_, sites, linked) / 2);
+  };
+  const Duration distance = std::max(
+      shared(founded, {}), shared(leeway_->steered(home, scope, ground),
+                                  [&](SiteIndex a, SiteIndex b) { return reach.linked(a, b); }));
+  const Settings& settings = scenario_->settings;
+  const double drift = drift_bound_ppm(settings.oscillator_ppm, settings.slew_ppm) / 1e6;
+  return distance + beyond_geography(*scenario_, home) + detour(host, scope, ground) +
+         scaled(kSilence, drift) + kLateness;
+}
+
+Duration NetworkLimit::detour(NodeId host, Scope scope, Ground ground) const {
+  const SiteIndex home = (*nodes_)[host].site;
+  const std::vector<SiteIndex> sources = leeway_->sources(host, scope, ground);
+  if (sources.empty() || has(sources, home)) return 0ns;
+  Duration at_first = gives_time(*scenario_, home) ? 0ns : kLargestDuration;
+  Duration now = kLargestDuration;
+  for (SiteIndex other = 0; other < scenario_->sites.size(); ++other) {
+    if (gives_time(*scenario_, other)) at_first = std::min(at_first, hop(home, other));
+    if (has(sources, other)) now = std::min(now, hop(home, other));
+  }
+  return std::max(now - at_first, 0ns);
+}
+
+Duration NetworkLimit::hop(SiteIndex from, SiteIndex to) const {
+  return slack(*scenario_, calm_, from, to) / 2;
+}
+
+}  // namespace sc::lab
