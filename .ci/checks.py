@@ -16,7 +16,7 @@ from pathlib import Path
 
 import plan
 import schedule
-from schedule import Check, Result
+from schedule import Check, Result, log_of
 
 LOGS = schedule.ROOT / "build-ci/logs"
 ROUNDS = LOGS / "rounds"
@@ -29,10 +29,6 @@ def lines_of(file: Path) -> list[str]:
     return file.read_text().splitlines() if file.exists() else []
 
 
-def log_of(name: str) -> Path:
-    return LOGS / f"{name}.log"
-
-
 def note_failures(failed: set[str], settled: set[str]) -> None:
     names = (set(lines_of(FAILED)) - settled) | failed
     FAILED.write_text("".join(f"{name}\n" for name in sorted(names)))
@@ -43,8 +39,7 @@ def save(results: list[Result], times: Path) -> None:
         for result in results:
             print(result.name, result.verdict, f"{result.wall_s:.2f}", f"{result.cpu_s:.2f}",
                   sep="\t", file=file)
-            log_of(result.name).parent.mkdir(parents=True, exist_ok=True)
-            log_of(result.name).write_text(f"{result.output}\n")
+            log_of(result.name, LOGS).write_text(f"{result.output}\n")
     note_failures({result.name for result in results if result.verdict == "FAILED"},
                   settled={result.name for result in results})
 
@@ -54,7 +49,7 @@ def add_sanitizer_reports(result: Result) -> None:
     its stride."""
     for report in plan.REPORTS.glob(f"{glob.escape(plan.reports_of(result.name).name)}.[0-9]*"):
         result.verdict = "FAILED"
-        result.output += "\n".join(["", *report.read_text(errors="replace").splitlines()[:50]])
+        result.output += "\n" + report.read_text(errors="replace").partition("Shadow bytes")[0]
 
 
 def run_round(title: str, checks: list[Check], times: Path) -> None:
@@ -62,7 +57,7 @@ def run_round(title: str, checks: list[Check], times: Path) -> None:
         return
     print(f"== {title}: {len(checks)} checks", flush=True)
     start = time.monotonic()
-    results = schedule.run(checks, LOGS / "ctest" / title, deadline=int(os.environ["CI_DEADLINE"]))
+    results = schedule.run(checks, LOGS, deadline=int(os.environ["CI_DEADLINE"]))
     for result in results:
         add_sanitizer_reports(result)
     save(results, times)
@@ -141,7 +136,8 @@ def report(times: Path) -> int:
                for name, verdict, wall, cpu in csv.reader(lines_of(times), "excel-tab")]
     failed = [result.name for result in results if result.verdict == "FAILED"]
     for name in failed[:LINES_OF_FAILURES // 8]:
-        lines = [line[:300] for line in lines_of(log_of(name)) if not PROGRESS.match(line)]
+        lines = [line[:300] for line in lines_of(log_of(name, LOGS))
+                 if not PROGRESS.match(line)]
         print(f"-- {name}", *lines[-max(7, min(60, LINES_OF_FAILURES // len(failed))):], sep="\n")
     print_stages(results)
     if idle := [r.name for r in results if r.verdict == "skipped" and r.name.startswith("cases/")]:

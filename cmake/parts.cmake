@@ -28,7 +28,7 @@ endfunction()
 set(SPANCLOCK_PURE_TESTS admin agent base cluster quorum recovery scenario server sim steering sync
     time wire)
 # Any other test may start a cluster in real time, so ctest keeps this many cores free for it.
-set(SPANCLOCK_REALTIME_CORES 4)
+set(SPANCLOCK_REALTIME_CORES 2)
 
 # spanclock_test(NAME USES...): the GoogleTest program NAME_test, from this folder's sources.
 function(spanclock_test name)

@@ -156,7 +156,7 @@ def uncaught(folder: Path, bugs: list[Bug]) -> list[str]:
     return [f"{result.name}: {result.output}"
             for realtime in (False, True)
             for result in schedule.run([check for check in checks(folder, bugs)
-                                        if check.realtime == realtime], folder / "checks")
+                                        if check.realtime == realtime], folder / "logs")
             if result.verdict != "ok"]
 
 

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+import tempfile
 import time
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass, field, replace
@@ -13,9 +14,11 @@ from xml.etree import ElementTree
 
 ROOT = Path(__file__).resolve().parents[2]
 CORES = len(os.sched_getaffinity(0))
-# ctest reports no CPU time, so a shell prints it after the check's output.
-TIMED = ["bash", "-c", r"TIMEFORMAT=$'\n%U+%S CPU s'; time " + '"$@"', "check"]
-CPU_LINE = re.compile(r"\n([\d.]+)\+([\d.]+) CPU s\n?\Z")
+# Runs a check with its output and CPU time in a log. Given a pipe, ctest would wait for any daemon
+# that the check left behind. It still reads the log's end, for signs of a skipped test.
+LOGGED = r"""TIMEFORMAT=$'\n%U+%S CPU s'
+{ time "$@"; } >"$0" 2>&1; status=$?; tail -n 100 "$0"; exit $status"""
+CPU_LINE = re.compile(r"\n([\d.]+)\+([\d.]+) CPU s\n")
 
 
 @dataclass
@@ -70,12 +73,19 @@ def quoted(value: Any) -> str:
     return f"[=====[{text}]=====]"
 
 
-def as_cmake(check: Check, cost: int) -> str:
+def log_of(name: str, folder: Path) -> Path:
+    log = folder.resolve() / f"{name}.log"
+    log.parent.mkdir(parents=True, exist_ok=True)
+    return log
+
+
+def as_cmake(check: Check, cost: int, log: Path) -> str:
     properties = {"WORKING_DIRECTORY": ROOT, "TIMEOUT": check.timeout_s, **check.properties,
                   "LABELS": check.stage, "COST": cost, "PROCESSORS": check.cores,
                   "RUN_SERIAL": check.alone}
     pairs = " ".join(f"{key} {quoted(value)}" for key, value in properties.items())
-    return (f"add_test({' '.join(map(quoted, [check.name, *TIMED, *check.command]))})\n"
+    words = [check.name, "bash", "-c", LOGGED, log, *check.command]
+    return (f"add_test({' '.join(map(quoted, words))})\n"
             f"set_tests_properties({quoted(check.name)} PROPERTIES {pairs})\n")
 
 
@@ -86,45 +96,49 @@ def read_junit(file: Path) -> dict[str, Result]:
         excuse = next((tag.get("message", "") for tag in case.iter("skipped")), "")
         skipped = case.get("status") == "disabled" or excuse.startswith("SKIP_")
         verdict = "ok" if case.get("status") == "run" else "skipped" if skipped else "FAILED"
-        output = case.findtext("system-out", "")
-        cpu = CPU_LINE.search(output)
         name = case.attrib["name"]
         results[name] = Result(name, verdict, float(case.get("time", 0)),
-                               sum(map(float, cpu.groups())) if cpu else 0,
-                               CPU_LINE.sub("", output).strip())
+                               output=case.findtext("system-out", ""))
     return results
+
+
+def with_log(result: Result, log: Path) -> Result:
+    output = log.read_text(errors="replace") if log.exists() else ""
+    if cpu := CPU_LINE.search(output):
+        return replace(result, cpu_s=sum(map(float, cpu.groups())),
+                       output=CPU_LINE.sub("", output).strip())
+    return replace(result, output=f"{output}\nIt was ended after {result.wall_s:.0f} s.")
 
 
 def run_ctest(checks: Sequence[Check], folder: Path, cores: int,
               deadline: int) -> dict[str, Result]:
     if not checks or time.time() + 5 > deadline:  # ctest takes a past time for tomorrow's
         return {}
-    folder.mkdir(parents=True, exist_ok=True)
-    junit = folder.resolve() / "results.xml"
-    junit.unlink(missing_ok=True)
-    # With a record of past failures, ctest would start those first, whatever their cost.
-    (folder / "Testing/Temporary/CTestCostData.txt").unlink(missing_ok=True)
-    in_order = sorted(checks, key=lambda check: check.alone)
-    (folder / "CTestTestfile.cmake").write_text("".join(
-        as_cmake(check, cost=len(checks) - place) for place, check in enumerate(in_order)))
-    subprocess.run(["ctest", "--test-dir", folder, "--parallel", str(cores),
-                    "--stop-time", time.strftime("%T", time.localtime(deadline)),
-                    "--output-junit", junit, "--test-output-truncation", "head",
-                    "--test-output-size-passed", "20000", "--test-output-size-failed", "1000000"],
-                   stdin=subprocess.DEVNULL)
-    return read_junit(junit)
+    # Given its record of past failures, ctest would start those first, whatever their cost.
+    with tempfile.TemporaryDirectory() as plan:
+        junit = Path(plan, "results.xml")
+        # It fills any core that comes free, so a check that needs many starts early or very late.
+        in_order = sorted(checks, key=lambda check: (check.alone, -max(check.cores, 2)))
+        Path(plan, "CTestTestfile.cmake").write_text("".join(
+            as_cmake(check, len(checks) - place, log_of(check.name, folder))
+            for place, check in enumerate(in_order)))
+        subprocess.run(["ctest", "--parallel", str(cores), "--output-junit", junit,
+                        "--stop-time", time.strftime("%T", time.localtime(deadline))],
+                       cwd=plan, stdin=subprocess.DEVNULL)
+        return {name: with_log(result, log_of(name, folder))
+                for name, result in read_junit(junit).items()}
 
 
 def run(checks: Sequence[Check], folder: Path, cores: int = CORES,
         deadline: int = 0) -> list[Result]:
-    """Starts the checks in their order, as cores come free. One with no result by the deadline, a
-    Unix time, has failed."""
+    """Starts the checks in their order, as cores come free, with logs in `folder`. One with no
+    result by the deadline, a Unix time, has failed."""
     deadline = deadline or int(time.time()) + 12 * 3600
     results = run_ctest(checks, folder, cores, deadline)
     replays = [replace(check, command=check.replay, alone=True) for check in checks if check.replay
                and check.name in results and results[check.name].verdict == "skipped"]
     for replay in replays:
         del results[replay.name]
-    results |= run_ctest(replays, folder / "alone", cores, deadline)
+    results |= run_ctest(replays, folder, cores, deadline)
     return [results.get(check.name, Result(check.name, "FAILED", output="It never ran."))
             for check in checks]
