@@ -36,7 +36,7 @@ def environment() -> dict[str, str]:
     }
     return {
         **os.environ,
-        **{name: str((tools / place).resolve()) for name, place in places.items()},
+        **{name: os.path.normpath(tools / place) for name, place in places.items()},
         "PATH": f"{os.environ['PATH']}:{tools}/kubernetes/bin",
         "PYTHONPATH": str(HERE / "kit"),
         "PYTHONDONTWRITEBYTECODE": "1",
