@@ -54,11 +54,16 @@ class Leeway {
   bool state_lost() const { return trouble_.state_lost; }
   // Whether a fault of the last 3 s slowed packets, dropped some, or left a site one server.
   bool half_broken() const;
+  // The known defect `half-broken-site`: a path that drops only some packets can stall frames, or
+  // let too few through. This is the drift over such faults, less what has faded since.
+  Duration starved() const { return starved_; }
   // Whether a server has lied in a site of two, in this era.
   bool pair_disputed() const { return pair_disputed_; }
   // Since when no fault has been in force, or has stood in the way of a frame; or kEndOfTime.
   RunTime faultless_since() const { return faultless_since_; }
-  RunTime frames_due_since() const { return due() ? std::max(changed_, waited_at_) : kEndOfTime; }
+  RunTime frames_due_since() const {
+    return due() && !partly_broken() ? std::max(changed_, waited_at_) : kEndOfTime;
+  }
 
  private:
   struct SiteState {
@@ -88,6 +93,8 @@ class Leeway {
     return !waits() && reach(ground).steered(site, voters(scope, ground));
   }
   bool due() const;
+  bool partly_broken() const;
+  double fade() const;                       // the least rate at which an excess must fall
   bool exchanged(NodeId a, NodeId b) const;  // for the last 3 s, over links that no fault has hit
   void forget_the_past();
   void survey();
@@ -109,6 +116,7 @@ class Leeway {
   std::vector<std::array<SiteIndex, 2>> cut_;  // the links that those hit
   bool stale_ = true;                          // any of the above has changed since the survey
   bool pair_disputed_ = false;
+  Duration starved_{};
   uint64_t version_ = 0;
   RunTime now_{}, faultless_since_{};
   RunTime changed_{};  // when a fault last began or ended

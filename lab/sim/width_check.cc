@@ -13,8 +13,9 @@ Duration WidthCheck::outer_limit() const {
   return scenario_->expect.max_half_width.value_or(scenario_->settings.refuse);
 }
 
-// Where no fault has hit the host or its servers, the scenario's own limit binds without a defect's
-// excuse. The other grounds bind more reads, to the network's limit if there is one.
+// Where no fault has hit the host or its servers, the scenario's own limit binds, and only a
+// partial fault has a defect's excuse. The other grounds bind more reads, to the network's limit if
+// there is one.
 std::optional<WidthCheck::Bound> WidthCheck::bound_on(const Read& read, Ground ground) {
   const auto extra = leeway_->of(read.host, read.scope, ground);
   if (!extra) return std::nullopt;
@@ -40,10 +41,13 @@ std::optional<Duration> WidthCheck::admit(const Read& read) {
     if (!bound) continue;
     bound_ += std::exchange(strictest, bound) ? 0 : 1;
     if (!keeps(read, *bound)) {
-      blame(read, *bound, defect_behind(read, ground, *bound));
+      const auto defect = defect_behind(read, ground, *bound);
+      blame(read, *bound, defect);
+      if (ground == Ground::untouched && defect && read.span)
+        return bound->extra + leeway_->starved();
       return admitted;
     }
-    if (ground == Ground::untouched && read.span) admitted = bound->extra;
+    if (ground == Ground::untouched && read.span) admitted = bound->extra + leeway_->starved();
   }
   excused_ += strictest && (!read.span || read.span->half_width() > strictest->limit) ? 1 : 0;
   return admitted;
@@ -64,13 +68,19 @@ bool WidthCheck::could_be_served(const Read& read, Ground ground, const Bound& b
 
 std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground ground,
                                                     const Bound& bound) {
-  if (ground == Ground::untouched) return std::nullopt;
+  if (ground == Ground::untouched) {
+    const bool starved =
+        leeway_->starved() > 0ns && keeps(read, {bound.limit, bound.extra + leeway_->starved()});
+    return starved ? std::optional(KnownWidth::half_broken_site) : std::nullopt;
+  }
   const SiteIndex home = (*nodes_)[read.host].site;
   const bool served_at_home = has(leeway_->sources(read.host, read.scope, ground), home);
   // No defect makes a host wider than an outage of its site's servers would.
   const Bound as_if_down{
-      outer_limit(), std::max({bound.extra, leeway_->excess(home, read.scope, Ground::untouched),
-                               leeway_->excess(home, read.scope, Ground::in_reach)})};
+      outer_limit(),
+      leeway_->starved() +
+          std::max({bound.extra, leeway_->excess(home, read.scope, Ground::untouched),
+                    leeway_->excess(home, read.scope, Ground::in_reach)})};
   // A node that lost the time of a narrower scope has it again only from that scope's steered
   // servers.
   const bool never_told = !read.span && read.scope != Scope::cluster &&

@@ -137,6 +137,22 @@ TEST_F(Leeways, ACutOffSiteCanNotTestItsOwnFreeze) {
   EXPECT_LT(extra_ms(kHostOfA, Scope::site, Ground::own_voters), 60);
 }
 
+TEST_F(Leeways, OnlyAPartialFaultLeavesAKnownDefectAndNoMoreThanTheDrift) {
+  const auto verdict = [&](Duration half_width) {
+    WidthCheck check(scenario, nodes, leeway);
+    check.admit({kHostOfB, now, now, Span{}.padded(half_width)});
+    return check.failures().empty() ? std::ssize(check.known()) : -1;
+  };
+  suffer({.action = Action::lag}, {0}, 7s);
+  run(3s);
+  EXPECT_EQ(verdict(5100us), -1);
+  suffer({.action = Action::mtu}, {0}, 7s);
+  run(13s);
+  EXPECT_EQ(verdict(4900us), 0);
+  EXPECT_EQ(verdict(7900us), 1);
+  EXPECT_EQ(verdict(8100us), -1);
+}
+
 // The round trip between a and b is 16 ms, and 24 ms by way of c.
 TEST(NetworkLimit, FollowsTheScopeAndWhatWorksOfTheNetwork) {
   const Scenario scenario = parse_scenario(R"(duration_s = 30
