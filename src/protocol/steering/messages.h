@@ -93,13 +93,11 @@ struct ProbeReply {
   Era era;
   Report report;
   uint32_t requests_per_s = 0;  // from hosts, lately
-  // What 0.3.0 sends and reads in place of `report.lagging`. It polls only once a frame, so between
-  // long frames it also sets this for want of a recent poll.
-  bool lagging_or_idle = false;
 
   void fields(auto& visit) {
+    bool unused = false;  // holds the place of a retired field
     visit(nonce, clock_fault, era, report,
-          later(report.floors, requests_per_s, lagging_or_idle, report.lagging));
+          later(report.floors, requests_per_s, unused, report.lagging));
   }
   bool valid() const {
     return std::ranges::all_of(report.floors,
