@@ -13,7 +13,9 @@ them. CI built three old releases, and 22 cases needed one.
 | what outlives a reboot opens whole | every release | samples: `tests/formats` reads them, and `tests/upgrade/stored.py` runs clusters on them |
 
 A reboot is the line because everything in memory may be lost anyway, and the product must already be right then. So a
-note or a page of 0.1.0 now counts as lost. The product and the chart lost about 290 lines, net.
+note or a page of 0.1.0 now counts as lost. That costs a cluster which comes straight from 0.1.0 a wait of 18.5 minutes: its disks
+don't say how the wall clocks stood, so `--trust-wall-clocks` is refused. `stored.py` sees that countdown begin, and doesn't wait for its end.
+The product and the chart lost about 290 lines, net.
 
 ## Options
 
@@ -46,6 +48,8 @@ Dropped fields keep their places in the encodings, since 0.4.0 reads them.
   `RELEASE-published` is what lets pods believe DNS. An offer's era is the timekeeper's, so I kept the check that allows for 0.
 - **A new `init` is no way to begin a mixed cluster.** With level 3, 0.4.0's servers take no part in it. One case then set no scene.
   Mixed clusters are now laid out by the last release, as real ones are.
+- **Samples fix addresses and keys.** Two runs of `stored.py` on one machine met, and one's `found` reached the other's servers.
+  It now has a network namespace of its own.
 - **The old rolling test never ran an old program.** It loaded the old library under a reader that was built against
   today's header. The reader is now also compiled against 0.4.0's, and runs with both libraries.
 

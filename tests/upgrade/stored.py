@@ -3,6 +3,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -63,9 +64,16 @@ def found(release: Path) -> None:
 def go_on(release: Path) -> None:
     before = json.loads((release / "ran/status.json").read_text())
     with restored(release, ran=True) as nodes:
-        eventually(lambda: "--trust-wall-clocks" in nodes.admin(THIS, "status").stdout,
+        eventually(lambda: "--no-host-survived" in nodes.admin(THIS, "status").stdout,
                    "it asks whether a host has survived")
-        nodes.ask(THIS, "recover", "--no-host-survived", "--trust-wall-clocks", "--yes")
+        expect_kept(before, nodes.ask(THIS, "status"))
+        recover = "recover", "--no-host-survived", "--trust-wall-clocks", "--yes"
+        if release.name == "0.1.0":  # whose disks don't say how the wall clocks stood
+            expect_refusal(nodes, THIS, "can't measure the outage", *recover)
+            (wait,) = nodes.ask(THIS, "status")["waits"]
+            expect(0 < wait["left_ns"] < 3600e9, "it counts down to a new era")
+            return
+        nodes.ask(THIS, *recover)
         nodes.await_health(THIS)
         after = nodes.ask(THIS, "status")
         expect_kept(before, after)
@@ -81,6 +89,11 @@ def convert(used: Path) -> None:
 
 
 if __name__ == "__main__":
+    # The samples fix the servers' addresses and keys, so two runs on one network would meet.
+    if sys.argv[2:] != ["inside"]:
+        os.execvp("unshare", ["unshare", "--net", "--map-root-user", sys.executable, *sys.argv,
+                              "inside"])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     for samples in sorted(folder.parent for folder in SAMPLES.glob("*/ran")):
         found(samples)
         go_on(samples)
