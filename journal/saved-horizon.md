@@ -47,3 +47,28 @@ narrow again with the first frame.
 - A steerer that woke from a 15 s pause proposed a frame with a new horizon. It never committed, but the two
   rebooted servers saved it, and the whole pause counted as steered: 5.1 ms. After such a gap the
   steerer now commits the last frame again first.
+
+## Later: a fixed step
+
+Once no disk earned credit for a gap, the saved horizon was only the floor under an era, and running further ahead cost no width. The adaptive step
+had never helped with the first slow save, nor with saves that fail: it learnt only from one that had ended.
+
+| option | outcome |
+| --- | --- |
+| Add 40 s when less than 40 s is left | The simplest beside 0.4.0, whose longest step that is. But an era waits up to 59 s longer. And the disks' frame is up to 40 s old, which raises the scope offset by 6 ms for good after a reboot. Computed. |
+| Save every 2.5 s, to a fixed distance ahead | A successor couldn't tell how much of that is on disk, and one of 0.4.0 would take too much for saved. Argued. |
+| **Add 10 s when less than 45 s is left** | Built. An era waits up to 34 s longer. 10 s is one of 0.4.0's own steps, so its successor subtracts at least that. |
+
+Below feature level 3 a successor allows for a renewal of 40 s. The widest host, in the simulator:
+
+| story | adaptive, ms | fixed, ms |
+| --- | --- | --- |
+| half of twelve servers take 20 s to save, for 30 s; geography is 4 ms | 17.2 | 4.4 |
+| every save fails, for 40 s | 13.6 | 0.65 |
+| for 175 s, every save takes 2 s | 0.17 | 0.18 |
+| 4 s | 1.12 | 0.18 |
+| 10 s | 6.13 | 0.18 |
+| 20 s | 13.1 | 12.4 |
+
+The last row is where it is worse: the adaptive step stalled until it had learnt, and the fixed one stalls again and again once its reserve is spent.
+`status` names such disks after 5 s. The repeat of the last frame after a pause went too, as it only protected credit.

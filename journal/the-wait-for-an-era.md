@@ -39,3 +39,5 @@ clock. Only the wall clock's *difference* is trusted, and a constant error costs
 
 Disks from `init` show no horizon at all. Hosts that are past the refusal limit still show their basis, which serves. With
 none, skipping the wait takes a lead as long as the wait, which covers one earlier skip that the disks have lost.
+
+That lead has since gone: see [eras keep the date](eras-keep-the-date.md).
