@@ -183,6 +183,7 @@ struct Fault {
   std::optional<uint32_t> anchors_per_site;
   std::vector<Region> regions;
   Word word = Word::none;              // recover
+  Duration down_for{};                 // recover
   std::optional<SiteIndex> only_site;  // recover: the operator reaches no other (`sim`)
   std::optional<Target> peers;         // sever, paths, mtu; none: all but the target
   Hindrance hindrance;

@@ -43,15 +43,31 @@ TEST(Found, IsSafeToRepeatButNotTakenForTheFilesOfAClusterThatHasRun) {
     const TempFolder notes("/dev/shm");
     const Running server({program("spanclock-server"), "--config", made["servers"][0]["config"],
                           "--note-dir", notes.path()});
-    EXPECT_TRUE(
-        eventually([&] { return ended(admin({"status", "--check"}), 4, "spanclock found"); }));
+    EXPECT_TRUE(eventually([&] {
+      return ended(admin({"status", "--check"}), 4, "spanclock found");
+    }));
     for (int repeat = 0; repeat < 2; ++repeat) {
       EXPECT_TRUE(ended(admin({"found"}), first ? 0 : 1, first ? "founded" : "has run before"));
     }
-    EXPECT_EQ(
-        eventually([&] { return admin({"status", "--check"}).code == 0; }, first ? kPatience : 1s),
-        first);
+    EXPECT_EQ(eventually(
+                  [&] {
+                    return admin({"status", "--check"}).code == 0;
+                  },
+                  first ? kPatience : 1s),
+              first);
   }
+}
+
+TEST(Recover, TakesADurationOnlyWithItsUnitAndWithinItsLimits) {
+  for (const char* text : {"4", "4x", "-3s", "0.5s", "1001h", "nanm", "infs", "1h30m", "s", ""})
+    EXPECT_TRUE(ended(spanclock({"recover", "--down-for", text}), 2, "one number and its unit"))
+        << text;
+  EXPECT_TRUE(
+      ended(spanclock({"recover", "--down-for", "4m", "--no-host-survived"}), 2, "excludes"));
+  TestCluster cluster({.servers = 3, .hosts = 1});
+  cluster.await_healthy();
+  EXPECT_TRUE(ended(cluster.admin({"recover", "--down-for", "1.5m"}), 1, "For at least 90 s"));
+  EXPECT_TRUE(ended(cluster.admin({"recover", "--down-for", "1.5m", "--yes"}), 0, "your word"));
 }
 
 TEST(Recover, GoesOnWithTheSurvivorsOnlyWhenConfirmed) {

@@ -99,6 +99,7 @@ struct RecoverOptions : AdminOptions {
   bool no_host_survived = false;
   bool trust_wall_clocks = false;
   bool trust_hosts = false;
+  Duration down_for{};  // 0: not given
   std::vector<std::string> down;
   bool yes = false;
 };

@@ -94,12 +94,15 @@ struct ServerStatus {
   std::vector<ServerId> unheard;  // members not heard directly of late; only in answer to a probe
   Duration slowest_poll{};        // of its hosts, as its disk remembers; 0: none is slow
   Duration lead{};                // of its lower edge over UTC, or else over its wall clock
+  // It has a span, and allows for frames that may have been lost. So `recover --down-for` may
+  // narrow it.
+  bool creditable = false;
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
           distances, retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets,
           version, feature_level, keys,
-          later(utc, history, old_key_read_ago, unheard, slowest_poll, lead));
+          later(utc, history, old_key_read_ago, unheard, slowest_poll, lead, creditable));
   }
 };
 

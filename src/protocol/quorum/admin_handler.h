@@ -21,6 +21,8 @@ class AdminHandler {
   void on_request(const ForwardedRequest& request, const std::optional<Sender>& forwarder);
   // The one that administrators get. Null until known.
   const Roster* shown_roster() const;
+  RecoveryRequests& recoveries() { return recoveries_; }
+  const RecoveryRequests& recoveries() const { return recoveries_; }
 
  private:
   AdminReply::Answer answer(const AdminRequest& request);

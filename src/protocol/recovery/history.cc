@@ -24,41 +24,80 @@ std::optional<ClusterTime> borne_out_latest(const Era& era, const std::vector<Pr
   return lowest;
 }
 
-// Frames may be missing from `last`, so only spans can say what they allow.
-History with_lost_frames(const Frame& last, const std::vector<ProbeReply>& replies,
-                         const Roster& roster) {
-  const Duration hold = hold_for(last.era, roster.settings);
+// By the spans alone: no frame made before these replies has a higher horizon.
+ClusterTime reach_of(const Frame& last, const std::vector<ProbeReply>& replies,
+                     const Roster& roster) {
+  const Duration hold = std::max(hold_for(last.era, roster.settings), last.hold);
   // No span that can be read, in any scope, reaches further. One that does is a liar's or covers a
   // step, and would make the lost pins seem to hold for as long.
   const auto latest = borne_out_latest(last.era, replies, roster);
   const ClusterTime furthest =
       latest ? *latest + last.scope_offset + 4 * last.era.refuse : ClusterTime::max();
-  ClusterTime until = last.horizon;
+  ClusterTime reach;
   for (const ProbeReply& reply : replies) {
     if (reply.era != last.era) continue;
     for (const Knowledge& known : reply.report.times.all) {
       // By all of a server's estimates together, since one may still cover a long wall step.
       if (const auto span = known.span())
-        until = std::max(until, std::min(span->latest, furthest) + 2 * std::max(hold, last.hold));
-      for (const Estimate& estimate : known.estimates) until = std::max(until, estimate.basis);
+        reach = std::max(reach, std::min(span->latest, furthest) + 2 * hold);
     }
   }
-  return {last, until};
+  return reach;
+}
+
+// The horizon of the newest frame up to `end` that the anchors' spans derive from.
+ClusterTime newest_basis(const Era& era, const std::vector<ProbeReply>& replies, ClusterTime end) {
+  ClusterTime newest;
+  for (const ProbeReply& reply : replies) {
+    if (reply.era != era) continue;
+    for (const Knowledge& known : reply.report.times.all) {
+      for (const Estimate& estimate : known.estimates) {
+        if (estimate.basis <= end) newest = std::max(newest, estimate.basis);
+      }
+    }
+  }
+  return newest;
 }
 
 }  // namespace
 
-History history_of(const Frame& last, const std::vector<ProbeReply>& replies,
-                   const Quorum& quorum) {
+History history_of(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum,
+                   std::optional<ClusterTime> steered_until) {
   Era era = last.era;
   for (const ProbeReply& reply : replies)
     if (reply.era.id > era.id && reply.report.times.cluster().span()) era = reply.era;
-  const Roster& roster = *quorum.roster();
-  if (era != last.era) return with_lost_frames({era}, replies, roster);
   // Hosts know of any frames that copies of these servers made, or that their disks have lost.
-  const ClusterTime basis = quorum.watch().value_or(Watch{}).basis;
-  if (!quorum.payload_incomplete() && basis <= last.horizon) return {last};
-  return with_lost_frames(last, replies, roster);
+  const ClusterTime heard = quorum.watch().value_or(Watch{}).basis;
+  if (era == last.era && !quorum.payload_incomplete() && heard <= last.horizon) {
+    History whole{.frame = last, .steered_until = steered_until};
+    if (last.gap) whole.shown = newest_basis(era, replies, last.gap->end);
+    return whole;
+  }
+  // Frames may be missing, so only spans or an operator can say what they allow.
+  History history{era == last.era ? last : Frame{era}};
+  const ClusterTime basis = newest_basis(era, replies, ClusterTime::max());
+  const ClusterTime reach = reach_of(history.frame, replies, *quorum.roster());
+  history.lost_until =
+      std::max({history.frame.horizon, basis, std::min(reach, steered_until.value_or(reach))});
+  history.shown = std::max(basis, heard);
+  return history;
+}
+
+Result<std::optional<ClusterTime>> horizon_by_word(const History& history,
+                                                   const std::vector<ProbeReply>& replies,
+                                                   const Roster& roster, Duration down_for) {
+  const Frame& last = history.frame;
+  if (!history.lost_until && !last.gap) return last.horizon;
+  if (!borne_out_latest(last.era, replies, roster)) return std::nullopt;
+  const SteeringGap gap = history.lost_until ? SteeringGap{.known = last.horizon} : *last.gap;
+  const Duration since = last.era.rates().cluster_per_real.least(down_for);
+  const ClusterTime horizon = std::max(gap.known, reach_of(last, replies, roster) - since);
+  if (std::max(gap.shown, history.shown) > horizon) {
+    return fail(
+        "a host or server holds a frame from within --down-for that these servers lack, so some "
+        "server ran then. Find out when the last one stopped, and give a shorter duration");
+  }
+  return horizon;
 }
 
 }  // namespace sc

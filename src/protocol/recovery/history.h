@@ -2,6 +2,7 @@
 
 // Which history the next frame continues, and which frames may be missing from it.
 
+#include <optional>
 #include <vector>
 
 #include "protocol/quorum/quorum.h"
@@ -10,7 +11,16 @@
 
 namespace sc {
 
-// For one round of reports. Its era is 0 if no server knows of one.
-History history_of(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum);
+// For one round of reports. Its era is 0 if no server knows of one. `steered_until` is what
+// `horizon_by_word` made of the same round.
+History history_of(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum,
+                   std::optional<ClusterTime> steered_until = std::nullopt);
+
+// A horizon that no frame before the history's gap passed, on an operator's word that nobody else
+// has steered for `down_for`. The replies must be later than the word. Nothing if too few of them
+// have a span to date it, and an error if someone shows a frame that contradicts it.
+Result<std::optional<ClusterTime>> horizon_by_word(const History& history,
+                                                   const std::vector<ProbeReply>& replies,
+                                                   const Roster& roster, Duration down_for);
 
 }  // namespace sc

@@ -27,8 +27,10 @@ class Framer {
     OscillatorId disputed = 0;
   };
 
+  // `steered_until`: as `history_of` takes it.
   std::optional<Proposal> build(const Frame& last, const std::vector<ProbeReply>& replies,
-                                const std::vector<ServerId>& anchors, const Quorum& quorum,
+                                const std::vector<ServerId>& anchors,
+                                std::optional<ClusterTime> steered_until, const Quorum& quorum,
                                 LocalTime now, Mail& out);
   const Eras& eras() const { return eras_; }
   Contradiction contradiction(ServerId anchor) const {

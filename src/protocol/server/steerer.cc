@@ -1,8 +1,10 @@
 #include "protocol/server/steerer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/base/vectors.h"
+#include "protocol/recovery/history.h"
 #include "protocol/steering/stored_frame.h"
 
 namespace sc {
@@ -84,6 +86,7 @@ void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {
   const auto announce_if_committed = [&] {
     if (!announced_ && !quorum.payload_incomplete() && quorum.settled()) {
       announce(out);
+      if (const auto word = std::exchange(credited_, std::nullopt)) quorum.conclude(*word, {});
     }
   };
   announce_if_committed();
@@ -117,7 +120,7 @@ void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
   slowest_reply_ -= slowest_reply_ / 8;
   anchors_.review(quorum, self_, patience_, now, out);
 
-  round_ = Round{random_(), now};
+  round_ = Round{.nonce = random_(), .sent = now, .word = quorum.down_for()};
   const std::vector<ServerId> anchors = anchors_.servers();
   std::erase_if(pins_, [&](const auto& held) { return !has(anchors, held.first); });
   for (const Anchors::Post& post : anchors_.posts()) {
@@ -131,10 +134,22 @@ void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
   next_probe_ = now + period_;
 }
 
+// What an operator's word, if it still stands, says of the frames before the gap.
+std::optional<ClusterTime> Steerer::steered_until(const Round& round,
+                                                  const std::vector<ProbeReply>& replies,
+                                                  Quorum& quorum) const {
+  if (!round.word || round.word != quorum.down_for()) return std::nullopt;
+  const auto horizon = horizon_by_word(history_of(frame_, replies, quorum), replies,
+                                       *quorum.roster(), round.word->length);
+  if (!horizon) quorum.conclude(*round.word, tl::unexpected(horizon.error()));
+  return horizon.value_or(std::nullopt);
+}
+
 void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Actions& actions,
                        Mail& out) {
-  auto proposal = framer_.build(frame_, anchors_.worth_pinning(round.replies, now),
-                                anchors_.servers(), quorum, now, out);
+  const std::vector<ProbeReply> replies = anchors_.worth_pinning(round.replies, now);
+  const auto vouched = steered_until(round, replies, quorum);
+  auto proposal = framer_.build(frame_, replies, anchors_.servers(), vouched, quorum, now, out);
   if (!proposal) {
     next_probe_ = std::min(next_probe_, now + kLongestUsualWait);
     return;
@@ -142,6 +157,7 @@ void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Action
   anchors_.on_frame(proposal->frame, round.replies);
   frame_ = std::move(proposal->frame);
   announced_ = false;
+  if (vouched) credited_ = round.word;
   quorum.propose(payload_of(frame_), proposal->durability, now, actions);
 }
 

@@ -38,6 +38,7 @@ class Steerer {
         awaited;  // have yet to answer this probe, but answered a recent one in time
     std::vector<ProbeReply> replies;
     std::map<SiteId, size_t> answers;  // late ones too
+    std::optional<DownFor> word;       // an operator's, which came before the probe
   };
 
   bool answers_lately(const Anchors::Post& post, LocalTime now) const;
@@ -45,6 +46,9 @@ class Steerer {
   bool missed_an_anchor(const Round& round) const;
   void probe(const Quorum& quorum, LocalTime now, Mail& out);
   void conclude(const Round& round, Quorum& quorum, LocalTime now, Actions& actions, Mail& out);
+  std::optional<ClusterTime> steered_until(const Round& round,
+                                           const std::vector<ProbeReply>& replies,
+                                           Quorum& quorum) const;
   void announce(Mail& out);
 
   ServerId self_;
@@ -54,7 +58,8 @@ class Steerer {
   Framer framer_;
   Frame frame_;  // the newest, committed or not
   bool announced_ = false;
-  std::map<ServerId, Pins> pins_;  // the last ones announced
+  std::optional<DownFor> credited_;  // by that frame, until it is committed
+  std::map<ServerId, Pins> pins_;    // the last ones announced
 
   std::optional<Round> round_;
   std::deque<Round> earlier_;  // whose late replies say how long to wait

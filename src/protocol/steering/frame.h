@@ -7,6 +7,7 @@
 // also *holds* for a short time ahead, during which its edges run at 1 - beta and 1 + beta of that
 // counter. So an anchor that hears nothing for that long widens at beta, not at the drift bound.
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -99,6 +100,8 @@ struct SteeringGap {
   // Old pins have been allowed for up to this time at least. No resumed pin's lower edge is lower.
   ClusterTime allowed;
   ClusterTime end;  // old frames have horizons up to this, and resumed ones above it
+
+  bool has_credit() const { return allowed > std::max(known, shown); }
 
   bool operator==(const SteeringGap&) const = default;
   void fields(auto& visit) { visit(known, shown, allowed, end); }

@@ -1,4 +1,4 @@
-"""Right: servers that kept their notes go on in their era after a stop of any length (C37, C38).
+"""Right: on `recover --down-for`, servers that kept their notes go on in their era (C38).
 Trigger: the scene of long_stop_of_processes_ends_era, but every host has rebooted meanwhile. In the
 control none has."""
 
@@ -7,4 +7,4 @@ import sys
 from pathlib import Path
 
 scene = Path(__file__).with_name("long_stop_of_processes_ends_era.py")
-sys.exit(subprocess.run([sys.executable, scene, *(sys.argv[1:] or ["rebooted"])]).returncode)
+sys.exit(subprocess.run([sys.executable, scene, "rebooted", *sys.argv[1:]]).returncode)

@@ -4,13 +4,14 @@ a while the operator stops them and starts copies elsewhere, which steer. Later 
 again, and all hosts reach them. The control moves them before their network fails."""
 import os
 import shutil
-from time import sleep
+from time import monotonic, sleep
 
 from net import Net, sys, until, verdict
 
 with Net([3], hosts=4, refuse_ms=10, remote=False, burst=0, drift=0.1) as w:
     w.up()
     era = w.status()["era"]
+    stopped = monotonic()
     if "control" not in sys.argv:
         for name in w.servers:
             w.cut([name])
@@ -25,7 +26,10 @@ with Net([3], hosts=4, refuse_ms=10, remote=False, burst=0, drift=0.1) as w:
         (w.D / f"{name}-copy.toml").write_text(text)
         w.argv[name] = [*originals[name][:-1], w.D / f"{name}-copy.toml"]
     w.start(*w.servers)
-    sleep(31 if "control" in sys.argv else 8)
+    until(lambda: w.status().get("steerer"), 10)
+    # The originals ran until just now, but could not steer.
+    w.cli("recover", "--yes", "--down-for", f"{int(monotonic() - stopped)}s", t=8)
+    sleep(28 if "control" in sys.argv else 5)
     if not w.whole() or max(map(w.width, w.hosts)) > 2:
         print("could not set the scene: the copies don't serve")
         sys.exit(2)

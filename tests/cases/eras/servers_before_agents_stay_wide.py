@@ -1,5 +1,5 @@
-"""Right: after losing every process but no machine, width returns as before (C38), and is under
-5 ms within 3 s of the last start, since three hosts kept the time (C6).
+"""Right: after losing every process but no machine, `recover --down-for` returns within 5 s, and
+width is under 5 ms within 3 s more (C38).
 Trigger: all servers and agents stop for 5 minutes, which pass here by advancing every clock alike.
 The servers are started first, and the agents 6 s after there is a steerer. In the
 control the agents are started first."""
@@ -7,7 +7,8 @@ control the agents are started first."""
 import sys
 import time
 
-from world import MS, World, until, verdict
+from restart import UNATTENDED, slewing, vouch
+from world import MS, World, disorder, until, verdict
 
 S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
 STOP = 5 * 60 * 1000 * MS
@@ -20,9 +21,10 @@ with World() as w:
     w.healthy()
     time.sleep(2)
     w.kill(*S, *H)
+    stopped = time.monotonic()
     for name in S + H:
         w.jump(name, counters=STOP, wall=STOP)
-    if sys.argv[1:] == ["control"]:
+    if "control" in sys.argv:
         w.start(*H, *S)
     else:
         w.start(*S)
@@ -34,5 +36,13 @@ with World() as w:
         low, high = until(lambda: w.now("h1"), 10, "the host doesn't read")
         return float(high - low) / 2 / MS
 
-    narrow = until(lambda: half_width() < 5, 15)
-    verdict(not narrow, f"the half-width of a host that kept its span is {half_width():.2f} ms")
+    until(lambda: w.status().get("steerer"), 10, "no steerer")
+    if UNATTENDED:
+        wrong, how = slewing(half_width)
+        verdict(wrong or disorder(w.reads)[0], how)
+    vouch(w.admin, stopped, STOP / MS / 1000)
+    narrow = until(lambda: half_width() < 5, 3)
+    verdict(
+        not narrow or disorder(w.reads)[0],
+        f"the half-width of a host that kept its span is {half_width():.2f} ms",
+    )

@@ -1,0 +1,6 @@
+"""Right: reads stay in order, and the width falls by 0.05 to 0.15 ms a second (C38).
+Trigger: the scene of servers_before_agents_stay_wide, with no operator."""
+
+from restart import play_unattended
+
+play_unattended(__file__)
