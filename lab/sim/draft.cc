@@ -22,12 +22,16 @@ class Drafter {
   Draft draw() {
     draw_shape();
     write_settings();
+    const size_t end_of_settings = text_.size();
     for (const Shape::Site& site : shape_.sites) write_site(site);
     for (size_t b = 0; b < shape_.sites.size(); ++b) {
       for (size_t a = 0; a < b; ++a) write_link(shape_.sites[a], shape_.sites[b]);
     }
     write_machines();
-    const Ordeal ordeal = draw_faults(shape_, dice_);
+    Ordeal ordeal = draw_faults(shape_, dice_);
+    for (std::string& fault : draw_partial_faults(seed_, shape_, ordeal))
+      ordeal.faults.push_back(std::move(fault));
+    text_.insert(end_of_settings, draw_voters(seed_, shape_, ordeal));
     write_expectations();
     text_ += draw_utc(seed_, shape_, ordeal.healed_s);
     const std::string regions = draw_regions(shape_, dice_);

@@ -55,6 +55,13 @@ struct Shape {
 inline constexpr double kOperatorSeconds = 4.5;
 
 struct Ordeal {
+  // An episode, in which the fault model allows further faults of the network.
+  struct Opening {
+    double begins = 0;
+    double length = 0;
+    bool inside_sites = false;  // and not only between them
+  };
+
   std::vector<std::string> faults;
   double healed_s = 0;  // by then all are undone
   // A majority may have lost its frames, or a site every oscillator that its pins were tied to.
@@ -65,11 +72,19 @@ struct Ordeal {
   // Sites in which a server's clocks went wrong by so little that it may never be caught. No other
   // server may lie there afterwards.
   std::set<std::string> subtle_liars;
+  std::vector<Opening> openings;
+  // Only its own hosts can tell a lone server that a `recover` is false. They ask no mere voter.
+  bool lone_server_needs_hosts = false;
 };
 
 Ordeal draw_faults(const Shape& shape, Dice& dice);
 // A [utc] table, or nothing. It has dice of its own, so that it changes no other draw.
 std::string draw_utc(uint64_t seed, const Shape& shape, double healed_s);
+// Likewise: any `sever`, `paths`, `mtu` and `cap`; and a line of [settings] that leaves the sites
+// of one server only their vote.
+std::vector<std::string> draw_partial_faults(uint64_t seed, const Shape& shape,
+                                             const Ordeal& ordeal);
+std::string draw_voters(uint64_t seed, const Shape& shape, const Ordeal& ordeal);
 // Adds one to the ordeal, and returns when it is over. Only the `last` may leave servers down.
 double draw_accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last);
 double draw_mishap(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins);

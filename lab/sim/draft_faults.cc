@@ -56,6 +56,7 @@ class Episode {
                              lost_clocks_ + (wild_ ? 2 : 1) >= fewest_in_a_site() - removed_);
     ordeal_.unlinked |= unlinked;
     ordeal_.stepped_walls |= stepped_walls_;
+    ordeal_.openings.push_back({begins_, length_, wild_hosts_ == 0 && !caught_liar_});
     return begins_ + length_ +
            (unlinked || liar_in_a_pair_ ? kOperatorSeconds + shape_.short_era_wait() : 0);
   }

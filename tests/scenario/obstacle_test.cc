@@ -18,19 +18,11 @@ Obstacle obstacle(const Hindrance& hindrance, Direction direction = Direction::b
 
 TEST(Obstacle, FlowsSpreadEvenlyOverPathsByEachOfTheirFields) {
   Obstacle paths = obstacle({.paths = 4, .dead = 1, .longer = 2, .longer_by = 6ms});
-  const std::vector<Crossing (*)(uint16_t)> flows{[](uint16_t n) {
-                                                    return Crossing{0, 2, n, 1};
-                                                  },
-                                                  [](uint16_t n) {
-                                                    return Crossing{0, 2, 1, n};
-                                                  },
-                                                  [](uint16_t n) {
-                                                    return Crossing{0, 2U + n, 1, 1};
-                                                  },
-                                                  [](uint16_t n) {
-                                                    return Crossing{2U + n, 0, 1, 1};
-                                                  }};
-  for (const auto flow : flows) {
+  for (size_t field = 0; field < 4; ++field) {
+    const auto flow = [field](uint16_t n) {
+      const std::array<Crossing, 4> flows{{{0, 2, n, 1}, {0, 2, 1, n}, {0, 2U + n}, {2U + n, 0}}};
+      return flows.at(field);
+    };
     std::map<std::optional<Duration>, int> fates;
     for (uint16_t n = 0; n < 4000; ++n) {
       ++fates[paths.cross(flow(n), 0s)];

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "sim/draft.h"
 #include "sim/simulation.h"
 
 namespace sc::lab {
@@ -78,6 +79,16 @@ TEST(PartialFaults, AServerThatOnlyVotesMakesAMajority) {
     fault = [{at_s = 0, do = "kill", target = "site:b"})";
   EXPECT_LT(widest_ms(play(sites + "]"), 0, 11), 0.6);
   EXPECT_GT(widest_ms(play(sites + ", {at_s = 0, do = 'kill', target = 'site:v'}]"), 0, 11), 2);
+}
+
+TEST(PartialFaults, TheSwarmDrawsSitesOfOneThatOnlyVoteAndOthersThatAreBelieved) {
+  std::array<int, 2> by_kind{};
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    const Scenario scenario = parse_scenario(draw_scenario(seed).text(), "drawn.toml").value();
+    for (const Site& site : scenario.sites)
+      by_kind.at(site.only_votes ? 1 : 0) += site.servers == 1 ? 1 : 0;
+  }
+  EXPECT_THAT(by_kind, testing::Each(testing::Gt(10)));
 }
 
 }  // namespace
