@@ -45,11 +45,13 @@ ClusterTime reach_of(const Frame& last, const std::vector<ProbeReply>& replies,
   return reach;
 }
 
-// The horizon of the newest frame up to `end` that the anchors' spans derive from.
+// The horizon of the newest frame up to `end` that the anchors' spans, or their hosts', derive
+// from.
 ClusterTime newest_basis(const Era& era, const std::vector<ProbeReply>& replies, ClusterTime end) {
   ClusterTime newest;
   for (const ProbeReply& reply : replies) {
     if (reply.era != era) continue;
+    if (reply.lost_frame <= end) newest = std::max(newest, reply.lost_frame);
     for (const Knowledge& known : reply.report.times.all) {
       for (const Estimate& estimate : known.estimates) {
         if (estimate.basis <= end) newest = std::max(newest, estimate.basis);

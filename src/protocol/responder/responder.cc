@@ -30,6 +30,12 @@ Handback handback_of(const HostRequest& request, uint64_t key, const Instant& re
   return handback;
 }
 
+bool holds_a_lost_frame(const HostRequest& host, const Service& service) {
+  const ClusterTime basis = host.present ? host.present->basis : host.times.cluster().basis;
+  return basis <= service.lost_frames.latest && basis > service.lost_frames.earliest &&
+         host.era == service.era;
+}
+
 // As one function, this keeps its place in a register. A Room that calls share is stored and loaded
 // again for each field, since any byte that is written might be part of it.
 [[gnu::flatten]] Room encoded(const Header& header, const HostReply& reply,
@@ -175,7 +181,8 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
                       std::span{buffer}.first(std::min(request.size(), buffer.size())));
   append(room, mac_of(room.filled(), asked.secret));
   Response response{.reply = room.filled(), .sighting = sighting_of(asked)};
-  if (service.wants_handback || is_news(host.wall_clock, received)) {
+  if (service.wants_handback || holds_a_lost_frame(host, service) ||
+      is_news(host.wall_clock, received)) {
     response.handback = handback_of(host, asked.header.host_key, {now.oscillator, received});
     response.handback->wanted = service.wants_handback;
     if (auto& echo = response.handback->echo_replied) echo->oscillator ^= service.salt;

@@ -93,15 +93,17 @@ struct ProbeReply {
   Era era;
   Report report;
   uint32_t requests_per_s = 0;  // from hosts, lately
+  ClusterTime lost_frame;       // the highest basis that a host has shown from before the gap's end
 
   void fields(auto& visit) {
     bool unused = false;  // holds the place of a retired field
     visit(nonce, clock_fault, era, report,
-          later(report.floors, requests_per_s, unused, report.lagging));
+          later(report.floors, requests_per_s, unused, report.lagging, lost_frame));
   }
   bool valid() const {
-    return std::ranges::all_of(report.floors,
-                               [](Duration floor) { return floor >= 0ns && floor <= 1min; });
+    return plausible(lost_frame) && std::ranges::all_of(report.floors, [](Duration floor) {
+             return floor >= 0ns && floor <= 1min;
+           });
   }
 };
 

@@ -39,6 +39,9 @@ struct Service {
   // The servers that are pinned, in all sites. They are a hop narrower than the others.
   std::vector<ServerId> anchors;
   bool wants_handback = false;  // pass on the spans that hosts' requests carry
+  // Also those of a host whose basis is above the first of these and up to the second. It holds a
+  // frame that the servers have lost, which may refute an operator's word.
+  Span lost_frames;
   ChangeCount changes;
   Outage outage;
   // Mixed into the oscillator that replies name. It changes when the server finds that its counter
