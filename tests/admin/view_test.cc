@@ -113,6 +113,23 @@ TEST(View, WarnsOfALeadOnlyIfEveryServerSeesOne) {
   EXPECT_THAT(summarize_warnings(view), ElementsAre(HasSubstr("stamps lead the date by 30")));
 }
 
+TEST(View, NamesTheCommandThatNarrowsSpansIfTheyWouldBeTooWideForOverTenSeconds) {
+  ClusterView view = two_sites();
+  const auto warnings = [&](Duration recovery, bool creditable) {
+    for (auto& [id, status] : view.statuses) {
+      status.era = view.roster.settings.era(1);
+      status.span = Span{}.padded(4ms + recovery);
+      status.parts = {.geography = 4ms, .recovery = recovery};
+      status.creditable = creditable;
+    }
+    return summarize_warnings(view);
+  };
+  const auto advice = Contains(HasSubstr("`spanclock recover --down-for DURATION`, which vouches"));
+  EXPECT_THAT(warnings(2600us, true), advice);
+  EXPECT_THAT(warnings(2400us, true), testing::Not(advice));
+  EXPECT_THAT(warnings(2600us, false), testing::Not(advice));
+}
+
 TEST(View, ShowsTheSteerersRemedyForAWaitThatOthersShare) {
   ClusterView view = two_sites();
   for (auto& [id, status] : view.statuses) status.wait = Wait{"no time", "a guess"};

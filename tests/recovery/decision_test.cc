@@ -132,6 +132,8 @@ TEST(Decide, FollowsTheTable) {
     {"few disks hold a span", 10s, 5s, {trust, few_carry}, waits(kBound - 15s)},
     {"a frame from before the outage", 10s, 5s, {trust, host_shows(10s)}, begins_at(15s)},
     {"a frame from after the count began", 10s, 60s, {trust, host_shows(40s)}, waits(kBound - 70s)},
+    {"the disks know no frame, but a host did", 10s, 5s, {trust, disks_from_init, host_shows(0s)},
+     begins_at(15s)},
     {"a cluster on one machine", 10s, 5s, {no_backups, walls_in_1970}, begins_at(kBound)},
     {"a new cluster", 0s, 1s, {disks_from_init, wall_in_dispute, vouched(Word::never_ran, 0s)},
      begins_at(ClusterTime{} - kCut)},
@@ -141,6 +143,7 @@ TEST(Decide, FollowsTheTable) {
     {"the word doesn't cover it", 1h, 5s, {level_two, no_host}, waits(kOldLead)},
     {"trust does", 10s, 5s, {level_two, trust}, begins_at(15s)},
     {"unless an era was missed", 1h, 5s, {level_two, trust, later_era_shown}, waits(kOldLead)},
+    {"as the files from init have", 1h, 5s, {level_two, trust, disks_from_init}, waits(kOldLead)},
     {"which later disks may have", 1h, 5s, {trust, later_era_shown}, begins_at(1h + 5s)},
   };
   // clang-format on
@@ -159,6 +162,8 @@ TEST(Decide, NamesTheWeakestWordThatHelps) {
   EXPECT_THAT(remedy(10s, {no_host}), trusting);
   EXPECT_THAT(remedy(1h, {level_two}), AllOf(trusting, HasSubstr("feature level")));
   EXPECT_THAT(remedy(10s, {disks_from_init}), alone);
+  EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.drifted = true; }}),
+              HasSubstr("`spanclock recover --down-for DURATION`"));
   EXPECT_THAT(remedy(10s, {walls_in_1970}), AllOf(alone, HasSubstr("still waits")));
   EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.silent = {"s7", "s8"}; }}),
               HasSubstr("--no-host-survived --down s7,s8`"));

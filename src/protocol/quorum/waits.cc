@@ -52,12 +52,13 @@ Wait without_steerer(const Turnout& turnout, const Context& context) {
   }
   if (context.store.contradicted()) {
     return {"hosts or servers know of a later roster than these disks have",
-            "start or reconnect the servers that joined since; if they are down for good, accept "
-            "the loss with `spanclock recover`"};
+            "start or reconnect the servers that joined since, or run `spanclock recover`, which "
+            "vouches that they are down for good, and gives that roster up"};
   }
   if (turnout.roster_lost && turnout.answering >= nearly_all(members)) {
     return {"the newest roster was on disks that have been emptied or rolled back",
-            "put those disks back, or accept the loss with `spanclock recover`"};
+            "put those disks back, or run `spanclock recover`, which vouches that no server still "
+            "has that roster, and gives it up"};
   }
   if (turnout.answering >= nearly_all(members) && !context.contacted()) {
     return {"the servers have rebooted, and no host has reached them to confirm their disks",
@@ -66,8 +67,8 @@ Wait without_steerer(const Turnout& turnout, const Context& context) {
   }
   if (turnout.silent.empty()) return {"the servers are electing a steerer", "wait"};
   const std::string remedy =
-      fmt::format("start or reconnect {}; if they are down for good, run `spanclock recover`",
-                  list(turnout.silent, membership));
+      fmt::format("start or reconnect {}; if they are down and will stay so, {}",
+                  list(turnout.silent, membership), kRunDownFor);
   if (turnout.answering < majority_of(members)) {
     return {fmt::format("only {} of {} servers answer, and a majority is {}", turnout.answering,
                         members, majority_of(members)),

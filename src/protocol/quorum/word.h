@@ -3,6 +3,7 @@
 // What an operator vouches for, where the servers can't find it out for themselves.
 
 #include <cstdint>
+#include <string_view>
 
 namespace sc {
 
@@ -21,5 +22,11 @@ inline constexpr Word kLastWord = Word::hosts_gone_no_backups;
 
 // Whether this word stands in for the wait until no old span can be read.
 constexpr bool ends_old_spans(Word word) { return word != Word::none && word != Word::hosts_right; }
+
+// How `status` names that command. It never suggests a duration, which only disks could tell it.
+inline constexpr std::string_view kRunDownFor =
+    "run `spanclock recover --down-for DURATION`, which vouches that for at least that long, up to "
+    "now, no silent server has run, nor any earlier process or copy of one that answers; take it "
+    "from your own records, and round down";
 
 }  // namespace sc

@@ -65,8 +65,8 @@ class Outlook {
 
   // Whether the wall clocks can have measured the outage.
   bool can_trust_walls() const {
-    if (stall_->era.id == 0 || !stall_->most_carry) return false;
-    if (lead_ > 0ns && stall_->hosts.era > stall_->era.id) return false;
+    const bool era_missed = stall_->era.id == 0 || stall_->hosts.era > stall_->era.id;
+    if (!stall_->most_carry || (era_missed && lead_ > 0ns)) return false;
     // When the count began, the date must have been past every frame. A horizon lies ahead of the
     // time by its holds and its width, and the date behind it by the excess.
     const ClusterTime began = date_ - stall_->waited / 51 * 50;
@@ -120,7 +120,8 @@ Step decide(const Frame& last, const Settings& settings, const Stall& stall) {
   const auto [left, start] = quickest_way(outlook, stall);
   if (left > 0ns) {
     const EraAdvice advice{word_needed(outlook), stall.silent,
-                           settings.feature_level < kDatedErasLevel};
+                           settings.feature_level < kDatedErasLevel,
+                           stall.drifted && stall.frames_lost && stall.word == Word::none};
     const auto wait = wait_in(stall.cause, stall.waited, left, advice);
     return wait ? Step{*wait} : Listen{};
   }

@@ -28,8 +28,9 @@ struct Stall {
   Watch hosts;
   std::vector<std::string> silent;  // members
 
-  Era era;            // the latest that the frame or an anchor's span is of; id 0: none
-  ClusterTime basis;  // the newest that an anchor has shown
+  Era era;               // the latest that the frame or an anchor's span is of; id 0: none
+  ClusterTime basis;     // the newest that an anchor has shown
+  bool drifted = false;  // enough of a site's have spans that only the outage has made too wide
 
   ClusterTime wall;                            // the furthest
   std::optional<ClusterTime> carried;          // the disks' upper edge, moved on by wall clocks

@@ -54,7 +54,8 @@ std::optional<Wait> wait_in(Outage::Cause cause, Duration so_far, Duration left,
           "start the hosts if the cluster has run before, or else run `spanclock found`, which "
           "vouches that it never has");
     case Outage::Cause::time_lost:
-      return for_an_era(era_remedy(advice.needed, advice.silent));
+      return for_an_era(advice.may_go_on ? fmt::format("to go on in the same era, {}", kRunDownFor)
+                                         : era_remedy(advice.needed, advice.silent));
     case Outage::Cause::few_hosts:
       return for_an_era(
           "reconnect more hosts that kept running, or run `spanclock recover --trust-hosts`, which "

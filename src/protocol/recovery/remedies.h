@@ -18,6 +18,7 @@ struct EraAdvice {
   Word needed = Word::hosts_gone_walls_right;  // the weakest that begins one at once, if any does
   std::vector<std::string> silent;             // the members that it must cover
   bool old_level = false;                      // the wait is longer, below kDatedErasLevel
+  bool may_go_on = false;                      // in the same era, on the word that nobody steered
 };
 
 // Nothing where the quorum has the better account.

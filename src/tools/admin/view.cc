@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "common/base/vectors.h"
+#include "protocol/quorum/word.h"
 #include "tools/admin/cuts.h"
 #include "tools/admin/text.h"
 #include "tools/admin/utc.h"
@@ -15,6 +16,8 @@ namespace {
 
 // Stamps that are nearer than this to the date read as dates.
 constexpr Duration kLeadWorthTelling = 1s;
+// Spans that are narrow again sooner than this need no operator.
+constexpr Duration kWorthACommand = 10s;
 
 void add_server(Serving& sum, const ServerStatus* status, Scope scope, ScopeId id) {
   ++sum.servers;
@@ -104,6 +107,25 @@ void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& war
   }
 }
 
+// It is no wait, since the cluster goes on, and narrows by itself too.
+std::optional<std::string> narrowing_advice(const ClusterView& view) {
+  if (view.steerer() == nullptr) return std::nullopt;
+  Duration excess{};
+  for (const auto& [id, status] : view.statuses) {
+    for (const Scope scope : kScopes) {
+      const auto time = status.creditable ? time_in(status, scope) : std::nullopt;
+      if (!time) continue;
+      excess = std::max(
+          excess, std::min(time->parts.recovery, time->span.half_width() - kPromisedHalfWidth));
+    }
+  }
+  if (time_to_slew(excess, view.era()) <= kWorthACommand) return std::nullopt;
+  return fmt::format(
+      "spans are wide because other servers may have steered during an outage; to narrow them at "
+      "once, {}",
+      kRunDownFor);
+}
+
 // For when no server gives a reason of its own.
 Wait inferred_wait(const ClusterView& view) {
   // Only a member can recover, or any server that had been removed could evict the cluster.
@@ -113,7 +135,7 @@ Wait inferred_wait(const ClusterView& view) {
                         view.outsiders),
             fmt::format("start or reconnect the members. If all are gone for good, set name = {:?} "
                         "and site = {:?} in one server.toml and restart that server; then run "
-                        "`spanclock recover`, and `spanclock member add` for the others",
+                        "`spanclock recover`, which vouches for that, and add the others again",
                         first.name, first.site)};
   }
   if (view.statuses.size() >= view.majority()) {
@@ -121,7 +143,8 @@ Wait inferred_wait(const ClusterView& view) {
   }
   return {fmt::format("only {} of {} servers answer, and a majority is {}", view.statuses.size(),
                       view.roster.members.size(), view.majority()),
-          "start or reconnect the others; if they are gone for good, run `spanclock recover`"};
+          fmt::format("start or reconnect the others; if they are down and will stay so, {}",
+                      kRunDownFor)};
 }
 
 }  // namespace
@@ -371,6 +394,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
   }
   std::ranges::move(source_warnings(view.roster), std::back_inserter(warnings));
   add_scope_warnings(view, warnings);
+  if (const auto advice = narrowing_advice(view)) warnings.push_back(*advice);
   add_upgrade_warnings(view, warnings);
   if (const auto lead = lead_warning(view)) warnings.push_back(*lead);
   std::ranges::move(utc_warnings(view), std::back_inserter(warnings));

@@ -36,6 +36,8 @@ with World() as w:
         waits = w.status().get("waits", [])
         counts_down = any(wait.get("left_ns") for wait in waits)
         verdict(read or not counts_down or disorder(w.reads)[0], f"status has {waits}")
+    if not until(lambda: "--down-for DURATION`" in w.admin("status").stdout, 5):
+        verdict(True, "status doesn't name the command")
     vouch(w.admin, stopped, STOP / MS / 1000)
     back = until(lambda: all(w.now(name) for name in H), 3) and w.status()["era"] == era
     verdict(

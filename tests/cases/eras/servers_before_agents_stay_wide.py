@@ -40,6 +40,8 @@ with World() as w:
     if UNATTENDED:
         wrong, how = slewing(half_width)
         verdict(wrong or disorder(w.reads)[0], how)
+    if not until(lambda: "--down-for DURATION`" in w.admin("status").stdout, 5):
+        verdict(True, "status doesn't name the command")
     vouch(w.admin, stopped, STOP / MS / 1000)
     narrow = until(lambda: half_width() < 5, 3)
     verdict(

@@ -1,7 +1,7 @@
-"""Right: `recover --no-host-survived --trust-wall-clocks` is refused if most disks hold no span
-(O12; runbook, "Every server has rebooted"), and stamps never go back (B1, C4).
+"""Right: `recover --no-host-survived --trust-wall-clocks` begins an era above those that restored
+disks have missed (O12; runbook, "Every server has rebooted"), so stamps never go back (B1, C4).
 Trigger: every machine reboots and the disks go back to the files from `init`. The control puts back
-a later backup of the first era instead, which holds a span, so that the word is taken."""
+a later backup of the first era instead."""
 import sys
 import time
 
@@ -46,8 +46,6 @@ with World() as w:
     reading()
     w.healthy()
     time.sleep(1)
-    seen = (w.dir / "prod/admin.toml.seen").read_text().split("era = ")[1].strip()
-    last = w.now("h1")
 
     # Another, in which the disks are lost.
     w.power_off(*S, *H)
@@ -58,7 +56,7 @@ with World() as w:
     steerer()
     done = w.admin("recover", *AT_ONCE, "--timeout", 15)
     print(
-        f"admin.toml.seen has era {seen}; recover exits {done.returncode}:",
+        f"recover exits {done.returncode}:",
         done.stdout.strip() or done.stderr.strip().splitlines()[-1],
     )
     if done.returncode == 0:
@@ -66,7 +64,7 @@ with World() as w:
     time.sleep(1)
     count, worst = disorder(w.reads)
     verdict(
-        (done.returncode == 0) != control or count,
+        done.returncode or count,
         (
             f"--trust-wall-clocks on restored disks: exit {done.returncode}; "
             f"{count} of {len(w.reads)} reads lie below earlier ones, by up to {worst / 1000:.1f} s"
