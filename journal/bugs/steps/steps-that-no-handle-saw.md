@@ -12,6 +12,8 @@ safe answer is to refuse after any step at all, which would end the promise that
 Without that age, every host would refuse for the moment that its agent takes to record a step. A host that is cut off or polls slowly now does.
 
 That alone was not enough, by reading: an agent that then started would record the sum, and keep the span. So it drops one that it inherits across any step.
+Its next span is then a first, and may be wider than the last. We had overlooked that, and two seeds of the swarm counted it as growth. The host has no
+upper edge to keep, and to refuse until the old width allowed the new would gain nothing. So the simulator's check of growth begins again there.
 
 The check lies on the path that only a step leads to. In three runs each, taken in turn on a busy machine, `spanclock_now` cost 1.12 to 1.22 times `clock_gettime`, against 1.13 to 1.20 before.
 
