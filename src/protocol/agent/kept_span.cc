@@ -53,8 +53,8 @@ void KeptSpan::hold(const Estimate& result, const PackedParts& parts, const Rate
 // A held edge may stand in for one that a late packet spoiled. If the held span cuts more than that
 // off the news, the host's counter may have slipped unnoticed. The edge would then be wrong, so it
 // gives way by all that the other one gains, and the span slides toward the news.
-bool KeptSpan::take(const ScopeNews& news, bool on_probation, const Rates& rates) {
-  const auto& [time, prompt, parts] = news;
+bool KeptSpan::take(const Agreed& agreed, Scope scope, bool on_probation, const Rates& rates) {
+  const auto& [time, prompt, parts] = agreed.news()[scope];
   if (!time) return false;
   Estimate result = *time;
   bool gave_way = false;
@@ -73,9 +73,10 @@ bool KeptSpan::take(const ScopeNews& news, bool on_probation, const Rates& rates
   return gave_way;
 }
 
-bool KeptSpan::add(ServerId server, const ScopeNews& news, const Rates& rates) {
+bool KeptSpan::add(const Agreed& agreed, Scope scope, const Rates& rates) {
+  const ScopeNews& news = agreed.news()[scope];
   if (!news.time || !held) return true;
-  const Estimate result = edges.add(server, *news.time, *held, rates);
+  const Estimate& result = *news.time;
   if (result.span == held->at(result.as_of, rates)) return true;
   if (result.span.crossed() || result.span.half_width() < news.prompt) return false;
   hold(result, news.parts, rates);
@@ -83,7 +84,6 @@ bool KeptSpan::add(ServerId server, const ScopeNews& news, const Rates& rates) {
 }
 
 void KeptSpan::raise(Duration lost) {
-  edges = {};
   for (auto* time : {&held, &before_outage}) {
     if (*time) (*time)->span.latest += lost;
     if (*time && !reasonable((*time)->span)) time->reset();

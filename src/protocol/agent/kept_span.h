@@ -5,9 +5,8 @@
 #include <array>
 #include <optional>
 
-#include "common/time/best_edges.h"
 #include "protocol/agent/report.h"
-#include "protocol/agent/samples.h"
+#include "protocol/client/ballot.h"
 
 namespace sc {
 
@@ -18,15 +17,14 @@ struct KeptSpan {
   Duration hop{};
   // Servers that rebooted regain their width at once from its old basis.
   std::optional<Estimate> before_outage;
-  BestEdges edges;
   std::array<LocalTime, 2> bettered{};  // when each edge last was
   uint8_t sliding_rounds = 0;           // left, in which it slides toward the news
 
   // The second best of a round's answers. True if the span gave way to it, as it does
   // `on_probation`.
-  bool take(const ScopeNews& news, bool on_probation, const Rates& rates);
+  bool take(const Agreed& agreed, Scope scope, bool on_probation, const Rates& rates);
   // One server's answer, with others' best edges. False if that hints at a wrong clock.
-  bool add(ServerId server, const ScopeNews& news, const Rates& rates);
+  bool add(const Agreed& agreed, Scope scope, const Rates& rates);
   // The counter may have stood still for so long.
   void raise(Duration lost);
   // Before news is taken, which is from another site if `away`. `needed` is when a server last

@@ -13,13 +13,13 @@ constexpr Duration kSameDoubt = 2s;
 
 }  // namespace
 
-std::optional<LocalTime> own_shift(std::span<Source> sources) {
+std::optional<LocalTime> own_shift(std::span<Source> sources, const Ballot& ballot) {
   auto watched =
       sources | std::views::filter([](const Source& source) { return source.samples != nullptr; });
   std::optional<LocalTime> since;
   for (const Source& source : watched) {
     const auto& shift = source.samples->watch.shift();
-    if (!source.fresh || !source.shifted || !shift) continue;
+    if (!source.shifted || !shift || !source.voted(ballot)) continue;
     for (const Source& other : watched) {
       const auto& second = other.samples->watch.shift();
       if (&other == &source || !second || !shift->matches(*second)) continue;

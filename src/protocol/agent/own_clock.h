@@ -12,7 +12,7 @@
 namespace sc {
 
 // If a server's shift in this round matches another's: when the host's counter last kept step.
-std::optional<LocalTime> own_shift(std::span<Source> sources);
+std::optional<LocalTime> own_shift(std::span<Source> sources, const Ballot& ballot);
 
 class OwnClock {
  public:

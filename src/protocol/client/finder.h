@@ -1,6 +1,6 @@
 #pragma once
 
-// Finds a host's servers, for an agent or a remote read, and matches replies with requests.
+// Finds a host's servers, for an agent or a remote read.
 //
 // It finds those of its own site through the seeds. While those give no good time, a race finds the
 // other site that gives the narrowest span. A site is judged by as many servers as a span takes, so
@@ -10,16 +10,17 @@
 #include <vector>
 
 #include "protocol/client/pool.h"
-#include "protocol/client/trust.h"
 
 namespace sc {
 
 class Finder {
  public:
-  Finder(SiteId site, uint64_t draw) : site_(site), draw_(draw), next_seed_(draw >> 32) {}
+  Finder(SiteId site, uint64_t draw)
+      : site_(site), draw_(draw), ballot_(site), next_seed_(draw >> 32) {}
 
-  Trust& trust() { return trust_; }
-  const Trust& trust() const { return trust_; }
+  Ballot& ballot() { return ballot_; }
+  const Ballot& ballot() const { return ballot_; }
+  const Trust& trust() const { return ballot_.trust(); }
   Pool& home() { return home_; }
   Pool& away() { return away_; }
   const Pool& home() const { return home_; }
@@ -31,8 +32,7 @@ class Finder {
 
   // With all but the host's own time.
   HostRequest request(const Inquiry& inquiry) const;
-  // The last that it took, for what that says of the cluster. It lists no servers.
-  const Directory& directory() const { return directory_; }
+  const Directory& directory() const { return ballot_.directory(); }
   // Rounds in a row with nobody to ask, or in which nobody gave time.
   uint32_t fruitless_rounds() const {
     return active().empty() ? empty_rounds_ : active().dry_rounds();
@@ -51,14 +51,14 @@ class Finder {
   // How many servers of the host's own site to ask in a round that goes to another.
   size_t home_probes() const;
 
-  struct Heard {
-    Source* source = nullptr;  // null if the reply is to an inquiry
-    Pool* pool = nullptr;      // the source's
-    bool usable = false;       // it gave time that counts
-    bool rebooted = false;     // the source has a new oscillator
-    bool revised = false;      // earlier replies no longer count
-    bool floor_disproved = false;
-    bool listed = false;                // `directory` is from this reply
+  // Returns the request's nonce.
+  uint64_t ask(Source& source, LocalTime now, uint64_t random);
+  void on_departure(uint64_t nonce, LocalTime sent);
+
+  struct Heard : Ballot::Receipt {
+    Source* source = nullptr;           // in the seat, if there is one
+    Pool* pool = nullptr;               // the source's
+    bool rebooted = false;              // the source has a new oscillator
     bool restart = false;               // there is news that a new round should act on at once
     std::optional<Address> wants_time;  // the server, if it is to get an echo at once
     std::vector<Inquiry> inquiries;     // to send at once
@@ -68,7 +68,7 @@ class Finder {
 
   // As in Pool, for both.
   void forget();
-  void drop_samples(bool keep_fresh);
+  void drop_samples(const Ballot* but = nullptr);
 
  private:
   // The best site that a host with none of its own has used. It goes back there after an outage.
@@ -91,16 +91,18 @@ class Finder {
     LocalTime asked;
   };
 
-  enum class Found : uint8_t { nothing, directory, servers };
+  using Staying = Ballot::Staying;
 
+  Pool& pool_of(Seat seat) { return seat.site == site_ ? home_ : away_; }
+  Source* source_in(std::optional<Seat> seat);
   std::vector<Address> known_addresses() const;
   void keep_if_all_are_gone(std::vector<Address> known);
   bool out_of_region() const;
   bool rematch_due() const;
   bool has_moved(const HostReply& reply, const Directory& directory) const;
-  Found take_directory(const HostReply& reply, const Directory& directory, LocalTime received,
-                       Heard& heard);
-  void note_editions(const HostReply& reply, const Pool* asker);
+  Staying take_directory(const HostReply& reply, const Directory& directory, LocalTime received,
+                         Heard& heard);
+  void note_editions(const HostReply& reply, std::optional<Seat> asked);
   std::optional<Address> note_need(const HostReply& reply);
   bool is_racing(uint64_t nonce) const;
   Duration handicap(const HostReply& reply, const Directory& directory) const;
@@ -111,18 +113,17 @@ class Finder {
   bool may_leave_for(const HostReply& reply) const;
   void choose_pool();
   std::vector<Address> racers(bool search);
-  Found adopt_home(const HostReply& reply, const Directory& directory);
-  Found adopt_away(const HostReply& reply, const Directory& directory);
-  Found judge_racer(const HostReply& reply, const Directory& directory, LocalTime received,
-                    Heard& heard);
+  Staying adopt_home(const HostReply& reply, const Directory& directory, Heard& heard);
+  Staying adopt_away(const HostReply& reply, const Directory& directory);
+  Staying judge_racer(const HostReply& reply, const Directory& directory, LocalTime received,
+                      Heard& heard);
   std::vector<Inquiry> ask_seeds(std::span<const Address> seeds, bool search, Random& random);
 
   SiteId site_;
   uint64_t draw_;
-  Trust trust_;
+  Ballot ballot_;
   Pool home_;
   Pool away_;
-  Directory directory_;
   Best best_;
   Race race_;
   std::vector<Entrant> entrants_;      // of this race and the last

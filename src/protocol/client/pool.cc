@@ -76,7 +76,7 @@ void Pool::rank() {
   }
 }
 
-void Pool::adopt(const HostReply& reply, const Directory& directory) {
+std::vector<ServerId> Pool::adopt(const HostReply& reply, const Directory& directory) {
   if (directory.site != edition_.site) *this = Pool{};
   const bool same_roster = reply.roster_version == edition_.roster_version;
   std::erase_if(sources_, [&](Source& source) {
@@ -93,45 +93,43 @@ void Pool::adopt(const HostReply& reply, const Directory& directory) {
     source.server.anchor = listed && now->anchor;
     return !listed && !(same_roster && source.verdict == Verdict::used && source.samples);
   });
+  std::vector<ServerId> staying(sources_.size());
+  std::ranges::transform(sources_, staying.begin(),
+                         [](const Source& one) { return one.server.id; });
   sources_.reserve(directory.servers.size());
   for (const ListedServer& server : directory.servers) {
     const auto same = [&](const Source& source) { return source.server.id == server.id; };
     if (sources_.size() < kListedServers && std::ranges::none_of(sources_, same))
-      sources_.push_back({server});
+      sources_.push_back({server, directory.site});
   }
   edition_ = Edition::of(reply, directory);
-  floor_ = directory.floor;
   rank();
+  return staying;
 }
 
-Source* Pool::awaiting(uint64_t nonce) {
-  const auto found = std::ranges::find(sources_, nonce, &Source::nonce);
-  return nonce == 0 || found == sources_.end() ? nullptr : &*found;
-}
-
-bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, Duration floor,
-                LocalTime received) {
+bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTime received,
+                const Ballot& ballot) {
+  const bool gave_time = verdict == Verdict::used;
   const Duration round_trip = received - source.sent;
   // A stray's emptied reply leaves nothing to echo, so it can't be handed the time.
   const Instant replied = reply.server == source.server.id ? reply.replied : Instant{};
   const bool rebooted = std::exchange(source.replied, replied).oscillator != replied.oscillator;
-  source.nonce = 0;
+  source.pending = false;
   source.heard = received;
   source.pace_us = reply.pace_us;
   source.verdict = verdict;
-  source.fresh = verdict == Verdict::used;
-  source.steered = source.fresh && reply.steered();
+  source.steered = gave_time && reply.steered();
   source.needs_hosts = !source.steered || reply.wants_handback;
-  source.misses = source.fresh ? 0 : std::min(source.misses + 1, 99);
-  if (!source.fresh || rebooted) source.samples.reset();
+  source.misses = gave_time ? 0 : std::min(source.misses + 1, 99);
+  if (!gave_time || rebooted) source.samples.reset();
   const bool favourite = &source < sources_.data() + kMostFavourites;
   if (favourite || waits_.last() == 0ns) time_reply(round_trip);
   last_wait_ = round_trip;
   last_trip_ = std::max(round_trip - Duration{reply.queued_ns}, 1ns);
-  if (!source.fresh) return rebooted;
+  if (!gave_time) return rebooted;
   note_trip(source, last_trip_);
-  source.half_width = reply.half_width(round_trip, floor);
-  trusted_floor_ = floor;
+  trusted_floor_ = ballot.trust().floor(floor());
+  source.half_width = reply.half_width(round_trip, trusted_floor_);
   basis_ = reply.times.cluster().answer.basis;
   const WidthParts parts = reply.times.cluster().parts.unpacked();
   // A takeover widens all servers alike, and must not make those that weren't asked look better.
@@ -140,21 +138,23 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, Duratio
   source.pin_width = source.own_width - parts.hop - parts.poll_age;
   if (favourite || path_.last() == 0ns) path_.add(source.round_trip);
   // A server that has its time from another site counts all of its width as geography.
-  geography_ = good() == 1 ? parts.geography : std::min(geography_, parts.geography);
+  const bool first = good(ballot) == (source.good(ballot) ? 1 : 0);
+  geography_ = first ? parts.geography : std::min(geography_, parts.geography);
   return rebooted;
 }
 
 size_t Pool::awaited() const {
-  return std::ranges::count_if(sources_, [](const Source& source) {
-    return source.asked && !source.visited && source.nonce != 0;
-  });
+  return std::ranges::count_if(
+      sources_, [](const Source& source) { return source.pending && !source.visited; });
 }
 
 void Pool::stop_waiting() {
   for (Source& source : sources_) source.visited = source.asked;
 }
 
-size_t Pool::good() const { return std::ranges::count_if(sources_, &Source::good); }
+size_t Pool::good(const Ballot& ballot) const {
+  return std::ranges::count_if(sources_, [&](const Source& source) { return source.good(ballot); });
+}
 
 ServerId Pool::missed() const {
   const auto lost = [](const Source& source) {
@@ -185,23 +185,25 @@ Source* Pool::next(bool if_failed) {
 
 Source* Pool::unanswered() {
   const auto found = std::ranges::find_if(sources_, [](const Source& source) {
-    return source.visited && source.nonce != 0 && source.verdict == Verdict::used;
+    return source.visited && source.pending && source.verdict == Verdict::used;
   });
   return found == sources_.end() ? nullptr : &*found;
 }
 
-Source* Pool::again() {
+Source* Pool::again(const Ballot& ballot) {
   Source* widest = nullptr;
   for (Source& source : sources_) {
-    if (source.good() && (widest == nullptr || source.half_width > widest->half_width))
+    if (source.good(ballot) && (widest == nullptr || source.half_width > widest->half_width))
       widest = &source;
   }
   Source* other = next(/*if_failed=*/false);
   return widest != nullptr && other != nullptr && cost(*other) < cost(*widest) ? other : widest;
 }
 
-bool Pool::has_untried_betters() const {
-  const auto follower = [](const Source& source) { return source.good() && !source.server.anchor; };
+bool Pool::has_untried_betters(const Ballot& ballot) const {
+  const auto follower = [&](const Source& source) {
+    return source.good(ballot) && !source.server.anchor;
+  };
   const auto untried = [this](const Source& source) { return cost(source) == 0ns; };
   return std::ranges::any_of(sources_, follower) && std::ranges::any_of(sources_, untried);
 }
@@ -224,29 +226,30 @@ Source* Pool::idle(Visit among) {
   return longest;
 }
 
-void Pool::close_round(Duration own, Duration limit, LocalTime now) {
-  if (std::ranges::none_of(sources_, &Source::asked)) return;
-  const bool answered = good() > 0;
-  const bool missed = std::ranges::any_of(
-      sources_, [](const Source& source) { return source.asked && !source.fresh; });
+bool Pool::close_round(Duration own, Duration limit, LocalTime now, const Ballot& ballot) {
+  if (std::ranges::none_of(sources_, &Source::asked)) return false;
+  const auto is_good = [&](const Source& source) { return source.good(ballot); };
+  const bool answered = std::ranges::any_of(sources_, is_good);
+  bool missed = false;
+  bool mute = true;
   distance_ = path_.least();
   // One that was visited takes the place of an equal, so hosts spread evenly again after a change.
   const auto rest = sources().subspan(favourites());
-  if (const auto visitor = std::ranges::find_if(rest, &Source::good); visitor != rest.end())
+  if (const auto visitor = std::ranges::find_if(rest, is_good); visitor != rest.end())
     std::rotate(sources().begin(), visitor, visitor + 1);
-  count_if_else_reset(mute_rounds_, std::ranges::none_of(sources_, [](const Source& source) {
-                        return source.asked && (source.nonce == 0 || source.fresh);
-                      }));
   for (Source& source : sources_) {
-    // A request stays open, so that a reply that is slower than a round still counts.
-    if (source.asked && source.nonce != 0) {
+    const bool voted = source.asked && source.voted(ballot);
+    missed |= source.asked && !voted;
+    mute &= !source.asked || (source.pending && !voted);
+    if (source.pending) {
       source.verdict = Verdict::silent;
       source.needs_hosts = false;
     }
-    if (source.asked && source.verdict != Verdict::used && (source.nonce != 0 || source.fresh))
+    if (source.verdict != Verdict::used && (source.pending || voted))
       source.misses = std::min(source.misses + 1, 99);
-    source.asked = source.visited = source.fresh = source.shifted = false;
+    source.asked = source.visited = source.pending = source.shifted = false;
   }
+  count_if_else_reset(mute_rounds_, mute);
   rank();
   for (Source& source : sources_ | std::views::drop(kMostFavourites + 1)) source.samples.reset();
   const Duration width = half_width();
@@ -263,10 +266,11 @@ void Pool::close_round(Duration own, Duration limit, LocalTime now) {
   const bool urgent = (poor || missed) && own > wide && pace() == 0ns;
   // A host that asks often must outwait a takeover like any other.
   if (poor && !urgent && dry_rounds_ == 0 && std::chrono::abs(now - counted_) < kUsualPoll * 3 / 4)
-    return;
+    return true;
   counted_ = now;
   count_if_else_reset(poor_rounds_, poor || urgent);
   if (urgent) poor_rounds_ = std::max(poor_rounds_, kPoorRoundsToFail);
+  return true;
 }
 
 // The best that have given time, as many as a span needs; or fewer.
@@ -317,20 +321,17 @@ Duration Pool::luck() const { return std::min(path_.usual_lateness(), usual_trip
 
 void Pool::forget() {
   for (Source& source : sources_) {
-    source.nonce = 0;
     source.sent = LocalTime{-kLargestTicks};
     source.heard = {};
     source.carded.reset();
-    source.asked = source.visited = source.shifted = false;
+    source.asked = source.visited = source.pending = source.shifted = false;
   }
-  drop_samples(/*keep_fresh=*/false);
+  drop_samples();
 }
 
-void Pool::drop_samples(bool keep_fresh) {
+void Pool::drop_samples(const Ballot* but) {
   for (Source& source : sources_) {
-    if (!source.asked) source.nonce = 0;
-    source.fresh = source.fresh && keep_fresh;
-    if (source.fresh) continue;
+    if (but != nullptr && source.voted(*but)) continue;
     source.samples.reset();
     source.replied = {};
   }

@@ -4,17 +4,16 @@
 #include <optional>
 
 #include "common/time/oscillator.h"
-#include "protocol/client/verdict.h"
-#include "protocol/sync/messages.h"
+#include "protocol/client/ballot.h"
 
 namespace sc {
 
 struct Samples;
 
-// What a host knows of one server. Its state is its `verdict`.
+// What a host has noted of one server. Its state is its `verdict`. Ballot reads none of this.
 struct Source {
   ListedServer server;
-  uint64_t nonce = 0;  // of the request that awaits its reply; 0: none does
+  SiteId site = 0;
   LocalTime sent{-kLargestTicks};
   LocalTime heard;  // the last reply's arrival
   Instant replied;  // and its departure, on the server's oscillator
@@ -36,20 +35,15 @@ struct Source {
   // In this round only.
   bool asked = false;
   bool visited = false;  // asked, but the round doesn't wait for it
-  bool fresh = false;    // it gave time that counts
+  bool pending = false;  // asked, and it has yet to reply
   bool shifted = false;  // its counter has moved against the host's
 
-  // Gave time in this round, and was not outvoted.
-  bool good() const { return fresh && verdict != Verdict::disagrees; }
+  Seat seat() const { return {site, server.id}; }
+  bool voted(const Ballot& ballot) const { return ballot.vote(seat()) != nullptr; }
+  // Voted in this round, and was not outvoted.
+  bool good(const Ballot& ballot) const { return verdict != Verdict::disagrees && voted(ballot); }
   // One silence may be a lost packet.
   bool failed() const { return misses > (verdict == Verdict::silent ? 1 : 0); }
-  // Returns the request's nonce.
-  uint64_t ask(LocalTime now, uint64_t random) {
-    sent = now;
-    asked = true;
-    visited = false;
-    return nonce = random | 1;
-  }
 };
 
 }  // namespace sc

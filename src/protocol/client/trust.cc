@@ -22,6 +22,7 @@ bool passed(Duration length, LocalTime since, LocalTime now) {
 void Trust::resume(const HostMemory& memory, const Era& era, LocalTime now) {
   memory_ = memory;
   era_ = era;
+  rates_ = era.rates();
   ready_ = era.id != 0;
   confirmed_ = now;
   if (memory.disproved.site != 0) floors_ = {{memory.disproved, FloorTrial::lost()}};
@@ -45,6 +46,7 @@ Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
   if (reply.era.id < era_.id && !era_strayed) return Verdict::old_era;
   if (reply.era.id != era_.id) {
     era_ = reply.era;
+    rates_ = era_.rates();
     ++revision_;
   }
   memory_.era = reply.era.id;
@@ -123,13 +125,12 @@ bool Trust::disproves(const ListedFloor& listed, const HostReply& reply, LocalTi
       std::ranges::find(floors_, listed.site, [](const Floor& one) { return one.listed.site; });
   if (found == floors_.end()) found = floors_.insert(found, {listed});
   if (!found->trial.disproved()) found->listed = listed;
-  const Rates rates = era_.rates();
-  const Duration short_by = 2 * listed.floor - rates.real_per_tick.most(heard - sent);
+  const Duration short_by = 2 * listed.floor - rates_.real_per_tick.most(heard - sent);
   const bool beaten = short_by > kReadMargin;
   const auto& [oscillator, replied] = reply.replied;
   if (!plausible(replied)) return false;
   found->trial.add(reply.server, {oscillator, {sent, replied}, {replied, heard}}, listed.floor,
-                   beaten ? short_by : 0ns, rates);
+                   beaten ? short_by : 0ns, rates_);
   const bool first = beaten && floor(listed.floor) > 0ns;
   revision_ += first ? 1 : 0;
   remember_floors();

@@ -1,7 +1,6 @@
 #pragma once
 
-// Decides whether a reply counts, for agents and remote reads alike. The caller has checked its MAC
-// (`open_reply`), and that its nonce is that of a request in flight. It counts if:
+// Tells Ballot whether a server may be believed. Its reply counts if:
 //
 // 1. its server holds every change of the roster that any server has called saved. One that doesn't
 //    is a stray: cut off, or on a disk that has gone back;
@@ -9,8 +8,6 @@
 // 3. the seeds outside the roster have had their say, since a stray's roster omits the servers that
 //    would expose it; and
 // 4. it is not narrowed by a floor that the host's own round trips have disproved.
-//
-// Replies that count are then outvoted among themselves, unless the site is declared unmasked.
 
 #include <optional>
 #include <span>
@@ -58,34 +55,23 @@ class Trust {
  public:
   const HostMemory& memory() const { return memory_; }
   const Era& era() const { return era_; }
+  const Rates& rates() const { return rates_; }
   // Rises whenever replies that were admitted earlier may no longer count.
   uint32_t revision() const { return revision_; }
 
   // `era` is that of a span that is still held, if there is one.
   void resume(const HostMemory& memory, const Era& era, LocalTime now);
-  // Rules 1 and 2: `used` if the reply's time counts. `asked` is the server that should have sent
-  // it, or 0 for any. A stray's reply is emptied, so that nothing else can be learnt from it.
-  Verdict admit(HostReply& reply, ServerId asked, LocalTime now);
   // Forgets the saved changes if no server that holds them has replied for `after`, or a cluster
   // that was restored whole would never be believed. No span from before may still be readable.
   void expire(LocalTime now, Duration after);
 
   // Rule 3. Until this holds, no time may be taken.
   bool ready() const { return ready_; }
-  // `directory` lists the host's own site, and is the one in use.
-  void compare(const Directory& directory, std::span<const Address> seeds);
   // The seeds outside the roster that are to be asked now: all at first, and later one at a time.
   std::vector<Inquiry> inquiries(LocalTime now, Random& random);
-  // Whether the nonce is that of such an inquiry, which is then answered.
-  bool take_inquiry(uint64_t nonce);
   // Holds time back until they have all been asked again.
   void ask_seeds_again();
 
-  // Rule 4. True if this exchange took less than the two floors, which were in use until now.
-  bool disproves(const ListedFloor& listed, const HostReply& reply, LocalTime sent,
-                 LocalTime heard);
-  // A directory gives this floor. If it has been lowered, it gets a trial of its own.
-  void on_floor(const ListedFloor& listed);
   // Answers have caught the host's clocks at a fault, which may explain the beats that are on
   // trial.
   void excuse_beats();
@@ -96,6 +82,7 @@ class Trust {
   Duration floor(Duration declared) const { return memory_.disproved.site == 0 ? declared : 0ns; }
 
  private:
+  friend class Ballot;
   struct Stranger {
     Inquiry inquiry;  // nonce 0: none is in flight
     bool answered = false;
@@ -105,11 +92,24 @@ class Trust {
     FloorTrial trial;
   };
 
+  // Rules 1 and 2: `used` if the reply's time counts. `asked` is the server that should have sent
+  // it, or 0 for any. A stray's reply is emptied, so that nothing else can be learnt from it.
+  Verdict admit(HostReply& reply, ServerId asked, LocalTime now);
+  // `directory` lists the host's own site, and is the one in use.
+  void compare(const Directory& directory, std::span<const Address> seeds);
+  // Whether the nonce is that of an inquiry, which is then answered.
+  bool take_inquiry(uint64_t nonce);
+  // Rule 4. True if this exchange took less than the two floors, which were in use until now.
+  bool disproves(const ListedFloor& listed, const HostReply& reply, LocalTime sent,
+                 LocalTime heard);
+  // A directory gives this floor. If it has been lowered, it gets a trial of its own.
+  void on_floor(const ListedFloor& listed);
   void check_ready();
   void remember_floors();
 
   HostMemory memory_;
   Era era_;
+  Rates rates_;
   LocalTime confirmed_;  // when a server that is no stray last replied
   LocalTime inquired_;
   std::vector<Floor> floors_;

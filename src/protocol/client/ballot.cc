@@ -1,0 +1,276 @@
+#include "protocol/client/ballot.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "common/base/vectors.h"
+#include "common/time/delay.h"
+
+namespace sc {
+namespace {
+
+// In a remote read, the lower edge holds at the read's end and the upper at its start. So a wait in
+// the server's queue makes them narrower than its own span, and may cross them. But a new era waits
+// only until no span of the last can be read, so one that is past the limit must bear out no edge
+// that isn't.
+Span remote_vote(const Answer& answer, const HostReply& reply) {
+  const Span edges{answer.earliest_at_reply, answer.latest_at_receipt};
+  const Duration queued = reply.era.rates().cluster_per_tick.most(Duration{reply.queued_ns});
+  if (edges.half_width() + queued / 2 <= reply.era.refuse) return edges;
+  return edges.padded(std::max(queued, 0ns) + 2 * reply.era.refuse);
+}
+
+// Null if there is none.
+auto* find_in(auto& all, const auto& key, auto field) {
+  const auto found = std::ranges::find(all, key, field);
+  return found == all.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+bool apart(const std::optional<Estimate>& a, const std::optional<Estimate>& b, const Rates& rates) {
+  return a && b && narrowed(*a, *b, rates).span.crossed();
+}
+
+Edition Edition::of(const HostReply& reply, const Directory& directory) {
+  return {directory.site,         reply.roster_version,       reply.changes.held, directory.anchors,
+          directory.site_servers, directory.sources_needed(), directory.floor};
+}
+
+uint64_t Ballot::ask(Seat seat, LocalTime now, uint64_t random) {
+  if (Voter* voter = find_in(voters_, seat, &Voter::seat)) *voter = {seat, random | 1, now, true};
+  return random | 1;
+}
+
+std::optional<Seat> Ballot::awaiting(uint64_t nonce) const {
+  const Voter* voter = nonce == 0 ? nullptr : find_in(voters_, nonce, &Voter::nonce);
+  return voter != nullptr ? std::optional{voter->seat} : std::nullopt;
+}
+
+void Ballot::on_departure(uint64_t nonce, LocalTime sent) {
+  if (Voter* voter = find_in(voters_, nonce, &Voter::nonce))
+    voter->sent = std::max(voter->sent, sent);
+}
+
+std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime received, bool inquired,
+                                               std::span<const Address> seeds,
+                                               const std::function<Staying()>& choose) {
+  const std::optional<Seat> asked = awaiting(reply.nonce);
+  if (!asked && !inquired && !trust_.take_inquiry(reply.nonce)) return std::nullopt;
+  const auto before = std::pair{trust_.revision(), scopes_};
+  Receipt receipt{.verdict = trust_.admit(reply, asked ? asked->server : 0, received)};
+  // A later roster may have a lower floor, or no longer believe one server. So neither is relied on
+  // until its directory has come.
+  for (Edition* edition : {&home_, &away_}) {
+    if (!edition->precedes_roster_of(reply)) continue;
+    edition->floor = 0ns;
+    edition->sources_needed = 2;
+  }
+  // The directory comes first, since it may change the server, the scope or the floor.
+  const Staying staying = choose();
+  if (const auto& directory = reply.directory) {
+    receipt.listed = staying.has_value();
+    if (staying) adopt(reply, *directory, *staying);
+    if (!directory->servers.empty())
+      trust_.on_floor({directory->site, directory->floor, reply.roster_version});
+    if (staying && directory->site == site_) trust_.compare(*directory, seeds);
+  }
+  Voter* voter = asked ? find_in(voters_, reply.nonce, &Voter::nonce) : nullptr;
+  // A server of a nearer site may have taken over the address.
+  if (voter != nullptr && reply.server == voter->seat.server) {
+    const Edition& its = edition(voter->seat.site);
+    receipt.floor_disproved =
+        trust_.disproves({its.site, its.floor, its.roster_version}, reply, voter->sent, received);
+  }
+  // An answer is kept by the kind of its scope, so one region's could pass for another's.
+  receipt.revised = before != std::pair{trust_.revision(), scopes_};
+  if (receipt.revised) discard_votes();
+  if (voter == nullptr) return receipt;
+  voter->nonce = 0;
+  std::erase_if(votes_, [&](const Vote& vote) { return vote.seat == voter->seat; });
+  receipt.seat = voter->seat;
+  receipt.usable = receipt.verdict == Verdict::used && trust_.ready();
+  if (receipt.usable) cast(*voter, reply, received, receipt);
+  return receipt;
+}
+
+void Ballot::adopt(const HostReply& reply, const Directory& directory,
+                   const std::vector<ServerId>& staying) {
+  Edition& own = directory.site == site_ ? home_ : away_;
+  const Edition old = std::exchange(own, Edition::of(reply, directory));
+  // A directory may list only some of a site, but one of another roster vouches for no more.
+  unseat([&](Seat seat) {
+    const bool member = old.roster_version == own.roster_version ||
+                        std::ranges::count(directory.servers, seat.server, &ListedServer::id) > 0;
+    return seat.site == old.site && !(seat.site == own.site && member && has(staying, seat.server));
+  });
+  for (const ListedServer& server : directory.servers) {
+    const Seat seat{own.site, server.id};
+    if (find_in(voters_, seat, &Voter::seat) == nullptr) voters_.push_back({seat});
+  }
+  // Another site may have an older roster than the host's own, which wouldn't be asked for again.
+  if (reply.roster_version < home_.roster_version) return;
+  directory_ = directory;
+  directory_.servers = std::vector<ListedServer>{};
+  scopes_ = directory.scopes(site_);
+}
+
+void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received,
+                  Receipt& receipt) {
+  const Rates& rates = trust_.rates();
+  if (!reading_ && received < voter.sent) return;
+  // A wait in the server's queue can hide from Trust that the packets beat the floor. Only that
+  // server vouches for the wait, so the floor is left out of this exchange alone.
+  const Duration floor = trust_.floor(edition(voter.seat.site).floor);
+  const Duration flight = rates.real_per_tick.most(received - voter.sent) -
+                          rates.real_per_tick.least(Duration{reply.queued_ns});
+  if (flight + kReadMargin >= 2 * floor) receipt.floor = floor;
+  Vote vote{.seat = voter.seat, .blank = true};
+  for (const Scope scope : kScopes) {
+    const auto& [id, answer, parts] = reply.times[scope];
+    // A reply to an earlier read may have left before this one began.
+    if (id == 0 || id != scopes_[scope] || (reading_ && (scope != reading_ || !voter.asked)))
+      continue;
+    const Estimate time =
+        reading_ ? Estimate{.span = remote_vote(answer, reply)}
+                 : learn(answer, voter.sent, received, receipt.floor.value_or(0ns), rates);
+    if (!reading_ && time.span.crossed()) return;
+    vote.news[scope] = {time, time.span.half_width(), parts};
+    vote.blank = false;
+  }
+  votes_.push_back(vote);
+}
+
+const News& Ballot::allow_for_lateness(Seat seat, Duration padding, Duration slack) {
+  Vote* vote = find_in(votes_, seat, &Vote::seat);
+  check(vote != nullptr && padding >= 0ns, "only a vote can be widened");
+  for (auto& [time, prompt, parts] : vote->news.all) {
+    if (!time) continue;
+    time->span.latest += padding;
+    prompt = time->span.half_width() - slack;
+  }
+  return vote->news;
+}
+
+void Ballot::close_round(SiteId site) {
+  for (Voter& voter : voters_) voter.asked &= voter.seat.site != site;
+  for (Vote& vote : votes_) vote.of_this_round &= vote.seat.site != site;
+  if (!reading_) std::erase_if(votes_, std::not_fn(&Vote::of_this_round));
+}
+
+void Ballot::void_late_requests() {
+  for (Voter& voter : voters_) voter.nonce = voter.asked ? voter.nonce : 0;
+}
+
+void Ballot::unseat(const auto& goes) {
+  std::erase_if(voters_, [&](const Voter& voter) { return goes(voter.seat); });
+  std::erase_if(votes_, [&](const Vote& vote) { return goes(vote.seat); });
+}
+
+void Ballot::leave_away() {
+  unseat([this](Seat seat) { return seat.site != site_; });
+  away_ = {};
+}
+
+void Ballot::discard_votes() {
+  void_late_requests();
+  votes_.clear();
+  edges_ = {};
+}
+
+void Ballot::discard_all() {
+  for (Voter& voter : voters_) voter.asked = false;
+  discard_votes();
+}
+
+void Ballot::begin_read(Scope scope) {
+  reading_ = scope;
+  for (Voter& voter : voters_) voter.asked = false;
+  for (Vote& vote : votes_) vote.blank = true;
+}
+
+// Answers from different instants may cross. Each edge still holds when moved outward.
+Span Ballot::read(const Agreed& result) const {
+  const Span span = result.news()[reading_.value()].time.value().span;
+  const auto [earliest, latest] = std::minmax(span.earliest, span.latest);
+  return delayed({earliest, latest}, trust_.rates()).padded(kReadMargin);
+}
+
+const Ballot::Vote* Ballot::vote(Seat seat) const {
+  const Vote* found = find_in(votes_, seat, &Vote::seat);
+  return found != nullptr && found->of_this_round ? found : nullptr;
+}
+
+std::optional<Agreed> Ballot::result(SiteId site) const {
+  auto cast = votes(site);
+  const auto count = std::ranges::distance(cast);
+  if (std::cmp_less(count, edition(site).sources_needed)) return std::nullopt;
+  if (count == 1) return Agreed{cast.front().news};
+  News second;
+  for (const Scope scope : kScopes) {
+    std::array<Estimate, 2 * kListedServers> times;  // those listed, and those that stayed
+    size_t filled = 0;
+    for (const Vote& vote : cast) {
+      const auto& [time, prompt, parts] = vote.news[scope];
+      if (!time) continue;
+      if (filled == 0 || prompt < second[scope].prompt) second[scope] = {{}, prompt, parts};
+      times.at(filled++) = *time;
+    }
+    if (const std::span all{times.data(), filled}; filled >= 2)
+      second[scope].time =
+          outvoted(all, std::ranges::max(all, {}, &Estimate::as_of).as_of, trust_.rates());
+  }
+  return Agreed{second};
+}
+
+bool Ballot::seconded(Seat seat, const Agreed& result) const {
+  const Vote* own = vote(seat);
+  const auto agrees = [&](const News& news) {
+    return std::ranges::none_of(kScopes, [&](Scope scope) {
+      return apart(own->news[scope].time, news[scope].time, trust_.rates());
+    });
+  };
+  return own != nullptr && agrees(result.news()) &&
+         std::ranges::any_of(votes(seat.site), [&](const Vote& other) {
+           return &other != own && agrees(other.news);
+         });
+}
+
+bool Ballot::fits(const News& news, const HeldSpans& held) const {
+  return std::ranges::none_of(
+      kScopes, [&](Scope scope) { return apart(held[scope], news[scope].time, trust_.rates()); });
+}
+
+std::optional<Agreed> Ballot::break_tie(SiteId site, const HeldSpans& held) const {
+  auto cast = votes(site);
+  const auto fitting = [&](const Vote& vote) { return fits(vote.news, held); };
+  if (std::ranges::distance(cast) != 2 || std::ranges::count_if(cast, fitting) != 1)
+    return std::nullopt;
+  return Agreed{std::ranges::find_if(cast, fitting)->news};
+}
+
+void Ballot::use(SiteId site) {
+  if (std::exchange(in_use_, site) != site) edges_ = {};
+}
+
+Agreed Ballot::second(Seat seat, Scope scope, const Estimate& held) {
+  use(seat.site);
+  News news;
+  if (const Vote* own = vote(seat)) news[scope] = own->news[scope];
+  if (auto& time = news[scope].time)
+    time = edges_[scope].add(seat.server, *time, held, trust_.rates());
+  return Agreed{news};
+}
+
+std::optional<Estimate> Ballot::best_edges(const std::optional<Estimate>& held,
+                                           LocalTime now) const {
+  if (!held) return std::nullopt;
+  return Estimate{now, edges_.cluster().best(held->at(now, trust_.rates()), now, trust_.rates())};
+}
+
+void Ballot::forget_edges_of(ServerId server) {
+  for (BestEdges& edges : edges_.all) edges.forget(server);
+}
+
+}  // namespace sc
