@@ -55,6 +55,7 @@ class Remote : public testing::Test {
         service.times[scope] = {ids[scope],
                                 Estimate{kNow.ticks, Span{told, told}.padded(half_width), told}};
     }
+    if (timeless.contains(server)) service.times = {};
     ReplyBuffer buffer;
     const ByteView reply =
         responder.respond(request.bytes, kNow.ticks - queued, kNow, service, buffer).reply;
@@ -82,6 +83,7 @@ class Remote : public testing::Test {
   Duration queued{};  // how long each request waits in its server
   ChangeCount changes{4, 4};
   std::set<uint16_t> down;
+  std::set<uint16_t> timeless;
   std::set<uint16_t> cut_off;  // from this host only
   std::vector<Bytes> replies;
   uint64_t entropy = 0;
@@ -122,6 +124,28 @@ TEST_F(Remote, RepliesToAnEarlierReadDoNothing) {
   reader.start(99, now(), out);
   for (const Bytes& reply : replies) reader.on_packet(reply, now(), out);
   EXPECT_FALSE(reader.result());
+}
+
+TEST_F(Remote, AServerThatLosesItsTimeWithdrawsItsVote) {
+  read();
+  std::vector<Outgoing> out;
+  const auto round = [&] {
+    for (size_t n = 0; n < out.size() && !reader.result(); ++n) exchange(Outgoing{out[n]}, out);
+    out.clear();
+    reader.on_silence(now(), out);
+  };
+  down = {1, 2, 3};
+  reader.start(99, now(), out);
+  round();
+  round();
+  timeless = {0};
+  round();
+  down.erase(1);
+  round();
+  EXPECT_FALSE(reader.result());
+  down.erase(2);
+  round();
+  EXPECT_TRUE(reader.result());
 }
 
 TEST_F(Remote, AServerOfADeclaredSiteIsUsedAloneAndNamed) {

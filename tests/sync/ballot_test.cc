@@ -1,0 +1,194 @@
+#include "protocol/client/ballot.h"
+
+#include "fixture.h"
+
+namespace sc::test {
+namespace {
+
+static_assert(!std::is_constructible_v<Agreed, News> && !std::is_default_constructible_v<Agreed>);
+
+constexpr SiteId kHome = 1;
+constexpr SiteId kAway = 2;
+constexpr ServerId kServersPerSite = 4;
+
+// Server 0 of each site is the one that may lie.
+Seat seat_of(SiteId site, ServerId nth) { return {site, 10 * site + nth}; }
+
+// Replies are made by hand, and the host's counter keeps the true time.
+class Ballots : public testing::Test {
+ public:
+  Ballots() { begin(); }
+
+  void begin() {
+    ballot = Ballot{kHome};
+    list(kHome);
+    list(kAway);
+  }
+
+  HostReply reply_of(Seat seat, uint64_t nonce) {
+    const ClusterTime told = truth() + (seat == seat_of(seat.site, 0) ? lie : 0ns);
+    HostReply reply{.nonce = nonce,
+                    .server = seat.server,
+                    .roster_version = version,
+                    .changes = changes,
+                    .offer = Offer::time,
+                    .era = {era, 100, 150, 250ms}};
+    reply.times.cluster() = {kClusterScope, {told + 5us, told - 5us, told}};
+    return reply;
+  }
+
+  HostReply listing(SiteId site) {
+    HostReply reply = reply_of(seat_of(site, 1), 1);
+    reply.directory = {.site = site, .site_servers = kServersPerSite, .unmasked = unmasked};
+    for (ServerId nth = 0; nth < listed; ++nth)
+      reply.directory->servers.push_back({seat_of(site, nth).server});
+    return reply;
+  }
+
+  void list(SiteId site, const Ballot::Staying& staying = std::vector<ServerId>{}) {
+    HostReply reply = listing(site);
+    ballot.receive(reply, now, /*inquired=*/true, {}, [&] { return staying; });
+  }
+
+  // The reply, which is still on its way.
+  HostReply ask(Seat seat) { return reply_of(seat, ballot.ask(seat, now, random())); }
+  std::optional<Ballot::Receipt> deliver(HostReply reply, bool inquired = false) {
+    now += 20us;
+    return ballot.receive(reply, now, inquired, {}, [] { return std::nullopt; });
+  }
+  void vote(SiteId site, ServerId nth) { deliver(ask(seat_of(site, nth))); }
+
+  ClusterTime truth() const { return kNoon + now.time_since_epoch(); }
+  bool is_right(const Agreed& agreed) const {
+    const auto& time = agreed.news().cluster().time;
+    return !time || !intersect(time->at(now, ballot.trust().rates()), {truth(), truth()}).crossed();
+  }
+
+  Ballot ballot{kHome};
+  Random random{1};
+  LocalTime now;
+  Duration lie{};
+  uint64_t version = 3;
+  uint64_t era = 1;
+  ChangeCount changes{4, 4};
+  ServerId listed = kServersPerSite;
+  bool unmasked = false;
+};
+
+TEST_F(Ballots, ItTakesTwoServersOfOneSite) {
+  vote(kHome, 1);
+  vote(kHome, 1);
+  vote(kAway, 1);
+  EXPECT_FALSE(ballot.result(kHome));
+  vote(kHome, 2);
+  EXPECT_TRUE(ballot.result(kHome));
+  EXPECT_FALSE(ballot.result(kAway));
+}
+
+TEST_F(Ballots, OneIsEnoughInAnUnmaskedSiteUntilALaterRoster) {
+  unmasked = true;
+  list(kHome);
+  vote(kHome, 1);
+  EXPECT_TRUE(ballot.result(kHome));
+  ++version;
+  vote(kAway, 1);
+  EXPECT_FALSE(ballot.result(kHome));
+}
+
+TEST_F(Ballots, OnlyTheRequestInFlightIsAnswered) {
+  const HostReply voided = ask(seat_of(kHome, 1));
+  const HostReply reply = ask(seat_of(kHome, 1));
+  EXPECT_FALSE(deliver(voided));
+  EXPECT_FALSE(deliver(voided, /*inquired=*/true).value().usable);
+  EXPECT_TRUE(deliver(reply).value().usable);
+  EXPECT_FALSE(deliver(reply));
+}
+
+TEST_F(Ballots, AServerThatALaterRosterOmitsHasNoVote) {
+  const Seat last = seat_of(kHome, kServersPerSite - 1);
+  --listed;
+  list(kHome, std::vector{last.server});
+  EXPECT_TRUE(deliver(ask(last))) << "a directory need not list them all";
+  ++version;
+  list(kHome, std::vector{last.server});
+  EXPECT_EQ(ballot.vote(last), nullptr);
+  EXPECT_FALSE(deliver(ask(last)));
+}
+
+TEST_F(Ballots, ANewEraOrASavedChangeDiscardsTheVotes) {
+  for (const bool new_era : {true, false}) {
+    vote(kHome, 1);
+    era += new_era ? 1 : 0;
+    if (!new_era) changes = {5, 5};
+    vote(kHome, 2);
+    EXPECT_FALSE(ballot.result(kHome)) << new_era;
+  }
+}
+
+TEST_F(Ballots, AJumpVoidsVotesAndRequests) {
+  vote(kHome, 1);
+  const HostReply under_way = ask(seat_of(kHome, 2));
+  ballot.discard_all();
+  EXPECT_FALSE(deliver(under_way));
+  vote(kHome, 3);
+  EXPECT_FALSE(ballot.result(kHome));
+}
+
+TEST_F(Ballots, ARemoteReadsVotesOutlastRoundsButNotTheRead) {
+  ballot.begin_read(Scope::cluster);
+  vote(kHome, 1);
+  ballot.close_round(kHome);
+  vote(kHome, 2);
+  EXPECT_TRUE(ballot.result(kHome));
+  const HostReply under_way = ask(seat_of(kHome, 3));
+  ballot.begin_read(Scope::cluster);
+  deliver(under_way);
+  vote(kHome, 0);
+  EXPECT_FALSE(ballot.result(kHome));
+}
+
+// The caller is as bad as one can be: it calls anything, at any time, for any server. The liars of
+// both sites tell the same lie.
+TEST_F(Ballots, NoChoiceOfTheCallersMakesAWrongResult) {
+  std::vector<HostReply> sent{listing(kHome)};
+  int results = 0;
+  for (int step = 0; step < 200'000; ++step) {
+    const SiteId site = kHome + random() % 3;
+    const Seat seat = seat_of(site, random() % kServersPerSite);
+    const Seat foreign{kHome, seat.server};
+    lie = step / 1000 % 2 == 0 ? 3ms : -3ms;
+    switch (random() % 12) {
+      case 0:
+        list(site, std::vector{seat.server, seat_of(kAway, 0).server});
+        break;
+      case 1:
+        ballot.close_round(site);
+        break;
+      case 2:
+        deliver(reply_of(seat, ballot.ask(foreign, now, random())));
+        break;
+      case 3:
+        deliver(reply_of(seat, ballot.ask(seat_of(site, 1), now, random())));
+        break;
+      case 4:
+        sent.push_back(ask(seat));
+        break;
+      case 5:
+        deliver(sent[random() % sent.size()], random() % 2 == 0);
+        break;
+      default:
+        deliver(ask(seat));
+    }
+    const Estimate held{now, Span{truth(), truth()}.padded(10ms)};
+    ASSERT_TRUE(is_right(ballot.second(seat, Scope::cluster, held))) << step;
+    const Estimate narrow{now, Span{truth(), truth()}.padded(1ms)};
+    for (const auto& result : {ballot.result(site), ballot.break_tie(site, {{narrow}})}) {
+      results += result ? 1 : 0;
+      ASSERT_TRUE(!result || is_right(*result)) << step;
+    }
+  }
+  EXPECT_GT(results, 20'000);
+}
+
+}  // namespace
+}  // namespace sc::test
