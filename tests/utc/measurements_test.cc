@@ -514,7 +514,7 @@ Duration expect_utc_throughout(const ClockStory& story) {
   const Duration start = (kMidnight - 100h).time_since_epoch();
   Duration ahead = story.error;  // chronyd's time, of UTC
   Duration wall_ahead = story.steers ? ahead : 0s;
-  Tracking tracking{.bound = kBound, .interval = 4s};
+  Tracking tracking{.bound = kBound, .interval = 4s, .is_numbered = true};
   Duration half_width{};
   for (Duration raw{}; raw < 200s; raw += kReferencePeriod) {
     if (raw == 101s) {
@@ -533,7 +533,6 @@ Duration expect_utc_throughout(const ClockStory& story) {
       tracking.measurement = {.ahead = seen, .error = kBound + raw / 1s * 1ns, .spread = 4s};
     }
     tracking.was_gathering = story.restarts && !story.local && raw == 104s;
-    tracking.is_numbered = raw < 101s || (story.restarts && !story.local);
     tracking.correction = ahead - wall_ahead;
     tracking.measurement.value().age = floor<std::chrono::seconds>(raw % 4s) + 7s;
     const WallReading clocks{.wall = raw + start + wall_ahead, .adjusted = start + wall_ahead};

@@ -6,7 +6,7 @@ namespace sc {
 namespace {
 
 template <class Map>
-typename Map::mapped_type value_at(const Map& map, const typename Map::key_type& key) {
+Map::mapped_type value_at(const Map& map, const typename Map::key_type& key) {
   const auto found = map.find(key);
   return found == map.end() ? typename Map::mapped_type{} : found->second;
 }
