@@ -1,6 +1,7 @@
 #include "sim/calm.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "scenario/situation.h"
 
@@ -79,17 +80,22 @@ Duration worst_ring(const Scenario& scenario, const Situation& calm,
 Duration beyond_geography(const Scenario& scenario, SiteIndex site) {
   const Settings& settings = scenario.settings;
   const Situation calm = calm_situation(scenario, {});
-  Duration hop = kLargestDuration;
+  // Hosts ask their own site, or else the nearest in their region, or else the nearest.
+  const auto region_of = [&](SiteIndex of) {
+    return settings.region_of(id_of(scenario.sites[of].name));
+  };
+  std::tuple nearest{true, true, kLargestDuration};
   Duration longest_trip{};
   for (SiteIndex other = 0; other < scenario.sites.size(); ++other) {
     if (!gives_time(scenario, other)) continue;
     longest_trip = std::max(longest_trip, round_trip(calm, site, other));
-    if (other == site || !gives_time(scenario, site))
-      hop = std::min(hop, (slack(scenario, calm, site, other) + calm.path(site, other).jitter) / 2);
+    const bool in_region = region_of(site) != nullptr && region_of(site) == region_of(other);
+    const Duration hop = (slack(scenario, calm, site, other) + calm.path(site, other).jitter) / 2;
+    nearest = std::min(nearest, {other != site, !in_region, hop});
   }
   const Duration drift = scaled(settings.host_poll + settings.frame_period + longest_trip,
                                 drift_bound_ppm(settings.oscillator_ppm, settings.slew_ppm) / 1e6);
-  return hop + scenario.machines.reply_cost / 2 + drift + kReadMargin;
+  return std::get<Duration>(nearest) + scenario.machines.reply_cost / 2 + drift + kReadMargin;
 }
 
 Duration network_allows(const Scenario& scenario, SiteIndex site, Scope scope) {

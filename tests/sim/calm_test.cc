@@ -37,6 +37,15 @@ TEST(Calm, TheNetworkAllowsGeographyOneHopAndSomeDrift) {
   EXPECT_NEAR(to_ms(network_allows(scenario, 3, Scope::cluster)), 1.5 + 1 + 0.11, 0.01);
 }
 
+TEST(Calm, HostsBesideAVoterAreAllowedTheHopToTheirRegion) {
+  Scenario scenario = three_sites("");
+  scenario.sites[3].servers = 1;
+  scenario.sites[3].only_votes = true;
+  const Duration to_nearest = beyond_geography(scenario, 3);
+  scenario.settings.regions = {{"cd", {"c", "d"}}};
+  EXPECT_EQ(beyond_geography(scenario, 3) - to_nearest, 1ms);
+}
+
 TEST(Calm, ARingOfLopsidedLinksTakesMoreThanAnyPair) {
   const auto ring_ms = [](std::string_view delays) {
     const Scenario scenario = parse_scenario(fmt::format(R"(duration_s = 1
