@@ -59,9 +59,11 @@ class PartialFault {
 
   std::string paths() {
     const int count = dice_.one_of({2, 4, 4, 8});
-    const int dead = dice_.one_of({0, 1, 1, count / 2});
+    // A false floor is harmless only while every round trip disproves it, and a longer one may not.
+    const bool false_floor = std::ranges::any_of(shape_.links, &Shape::Link::disproved);
+    const int dead = dice_.one_of({false_floor ? 1 : 0, 1, 1, count / 2});
     std::string keys = fmt::format("paths = {}\ndead = {}\n", count, dead);
-    if (dead > 0 && dice_.chance(0.6)) return keys;
+    if (false_floor || (dead > 0 && dice_.chance(0.6))) return keys;
     const int longer = dice_.from(1, count - dead);
     return fmt::format("{}longer = {}\nlonger_ms = {}\n", keys, longer, dice_.magnitude(0.05, 40));
   }
