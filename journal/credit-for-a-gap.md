@@ -1,6 +1,7 @@
 # Narrowing at once after oscillators are lost
 
 This was written with one anchor a site; there are now [three](three-anchors.md). The proof is unchanged.
+Since 0.5.0, [no disk or note earns this credit](who-can-say-that-nobody-steered.md).
 
 ## The problem
 
