@@ -30,7 +30,7 @@ class Accident : Incident {
     } else if (kind <= 3) {
       length = needless_recover();
     } else if (kind <= 7) {
-      length = all_servers_reboot();
+      length = dice_.chance(0.3) ? outage_and_a_word() : all_servers_reboot();
     } else {
       length = blackout();
     }
@@ -47,6 +47,7 @@ class Accident : Incident {
         fmt::format("no_host_survived = true\ntrust_wall_clocks = {}\n", !on_init_disks));
     ordeal_.roster_changed = true;
   }
+  static std::string down_for(double seconds) { return fmt::format("down_for_s = {}\n", seconds); }
   void step_walls(double at) {
     const std::string target = dice_.one_of({"all-servers", "servers:1", "hosts:100%"});
     add(at, -1, "jump", aim(target) + jump_keys("wall", dice_));
@@ -59,9 +60,10 @@ class Accident : Incident {
                                        : dice_.from((shape_.servers + 1) / 2, shape_.servers - 1);
     const double at = dice_.one_of({1.0, 5.0, 40.0});
     add(0, -1, "kill", aim(fmt::format("servers:{}", lost)));
-    if (dice_.chance(0.3)) add(at / 4, at / 4, dice_.one_of({"kill", "pause"}), aim("servers:1"));
+    const bool disturbed = dice_.chance(0.3);
+    if (disturbed) add(at / 4, at / 4, dice_.one_of({"kill", "pause"}), aim("servers:1"));
     if (dice_.chance(0.2)) step_walls(at / 2);
-    add(at, -1, "recover", "");
+    add(at, -1, "recover", !disturbed && dice_.chance(0.5) ? down_for(at) : "");
     return at + 3 + kOperatorSeconds + shape_.short_era_wait();
   }
 
@@ -104,6 +106,21 @@ class Accident : Incident {
       }
     }
     return length + kOperatorSeconds + shape_.short_era_wait();
+  }
+
+  // All servers stop, and the operator says when, before frames resume or after.
+  double outage_and_a_word() {
+    const double away = dice_.one_of({2.0, 10.0, 40.0});
+    if (dice_.chance(0.5)) {
+      add(0, away, "kill", aim("all-servers"));
+    } else {
+      const bool old = !ordeal_.roster_changed && dice_.chance(0.5);
+      reboot(0, away, "all-servers", old ? disk_keys("old") : "");
+    }
+    const double at = away + dice_.one_of({0.5, 4.0, 8.0});
+    if (dice_.chance(0.3)) add(at - 0.2, -1, "transfer", aim("servers:1"));
+    add(at, -1, "recover", down_for(at));
+    return at + 3 + kOperatorSeconds + shape_.short_era_wait();
   }
 
   // One site lives on, cut off. Its hosts can still read, so no era may begin without them.
