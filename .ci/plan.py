@@ -1,4 +1,4 @@
-"""What CI checks. Within a round, checks start in the order given here, so long ones come first."""
+"""What CI checks. Checks of one size start in the order given here, so long ones come first."""
 
 import os
 import subprocess
@@ -30,9 +30,10 @@ def shell_function(stage: str, jobs: int, *arguments: str) -> list[str]:
 
 
 def build(name: str, *targets: str) -> Check:
-    """It runs twice the jobs of its share, so that others use the cores while it links."""
-    share = max(1, CORES // 4)
-    return Check(name, shell_function(name, min(2 * share, CORES), *targets), share, timeout_s=3600)
+    """On a large machine all start at once. Each has more jobs than its share of the cores, so that
+    the long builds take over those of the short ones."""
+    return Check(name, shell_function(name, max(2, CORES // 2), *targets), max(1, CORES // 8),
+                 timeout_s=3600)
 
 
 def script(name: str, needs: list[str], cores: int = 4, alone: bool = False) -> Stage:

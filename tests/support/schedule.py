@@ -14,6 +14,7 @@ from xml.etree import ElementTree
 
 ROOT = Path(__file__).resolve().parents[2]
 CORES = len(os.sched_getaffinity(0))
+SLOTS = 2  # for each core, because ctest counts only whole ones
 # Runs a check with its output and CPU time in a log. Given a pipe, ctest would wait for any daemon
 # that the check left behind. It still reads the log's end, for signs of a skipped test.
 LOGGED = r"""TIMEFORMAT=$'\n%U+%S CPU s'
@@ -25,7 +26,7 @@ CPU_LINE = re.compile(r"\n([\d.]+)\+([\d.]+) CPU s\n")
 class Check:
     name: str  # STAGE, or STAGE/...
     command: list[str]
-    cores: int = 1  # how many to keep free for it
+    cores: float = 1  # how many to keep free for it, in halves
     realtime: bool = False  # whether a busy machine could change its verdict
     alone: bool = False
     timeout_s: int = 900
@@ -81,7 +82,7 @@ def log_of(name: str, folder: Path) -> Path:
 
 def as_cmake(check: Check, cost: int, log: Path) -> str:
     properties = {"WORKING_DIRECTORY": ROOT, "TIMEOUT": check.timeout_s, **check.properties,
-                  "LABELS": check.stage, "COST": cost, "PROCESSORS": check.cores,
+                  "LABELS": check.stage, "COST": cost, "PROCESSORS": round(check.cores * SLOTS),
                   "RUN_SERIAL": check.alone}
     pairs = " ".join(f"{key} {quoted(value)}" for key, value in properties.items())
     words = [check.name, "bash", "-c", LOGGED, log, *check.command]
@@ -117,12 +118,12 @@ def run_ctest(checks: Sequence[Check], folder: Path, cores: int,
     # Given its record of past failures, ctest would start those first, whatever their cost.
     with tempfile.TemporaryDirectory() as plan:
         junit = Path(plan, "results.xml")
-        # It fills any core that comes free, so a check that needs many starts early or very late.
-        in_order = sorted(checks, key=lambda check: (check.alone, -max(check.cores, 2)))
+        # It fills any slot that comes free, so a large check starts before the small, or after all.
+        in_order = sorted(checks, key=lambda check: (check.alone, -check.cores))
         Path(plan, "CTestTestfile.cmake").write_text("".join(
             as_cmake(check, len(checks) - place, log_of(check.name, folder))
             for place, check in enumerate(in_order)))
-        subprocess.run(["ctest", "--parallel", str(cores), "--output-junit", junit,
+        subprocess.run(["ctest", "--parallel", str(cores * SLOTS), "--output-junit", junit,
                         "--stop-time", time.strftime("%T", time.localtime(deadline))],
                        cwd=plan, stdin=subprocess.DEVNULL)
         return {name: with_log(result, log_of(name, folder))
@@ -131,8 +132,8 @@ def run_ctest(checks: Sequence[Check], folder: Path, cores: int,
 
 def run(checks: Sequence[Check], folder: Path, cores: int = CORES,
         deadline: int = 0) -> list[Result]:
-    """Starts the checks in their order, as cores come free, with logs in `folder`. One with no
-    result by the deadline, a Unix time, has failed."""
+    """Starts the largest checks first, and equals in their order, with logs in `folder`. One with
+    no result by the deadline, a Unix time, has failed."""
     deadline = deadline or int(time.time()) + 12 * 3600
     results = run_ctest(checks, folder, cores, deadline)
     replays = [replace(check, command=check.replay, alone=True) for check in checks if check.replay
