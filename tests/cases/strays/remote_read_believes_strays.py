@@ -13,7 +13,8 @@ from world import LIB, MS, World, disorder, raw, until, verdict
 control = sys.argv[1:] == ["control"]
 with World(relayed=True) as w:
     old, new = ["s1", "s2", "s3"], ["s4", "s5", "s6"]
-    # only to shorten the wait for an era from 17 minutes
+    w.software_clocks()
+    # only to shorten the wait for an era from 18 minutes
     w.init(dict.fromkeys(old, "a"), "--refuse-ms", 3)
     w.start(*old)
     w.host("h1", "a")
@@ -49,6 +50,7 @@ with World(relayed=True) as w:
     w.signal(1, "h1")
     for name in old:
         w.state(name).write_bytes(backups[name])
+        w.jump(name, wall=100_000 * MS)  # so that their era lies far from the cluster's
     read(5)
     w.cut(old, [*new, "h1", "outside"])
     w.start(*old)

@@ -18,6 +18,8 @@ with Net([3], hosts=2, ppm=6000, remote=False, burst=0, drift=0.3) as w:
         sleep(19)
     else:
         w.off(*w.core, "ha1")
+        for name in w.core:  # past the saved horizon, so that the wait is at its shortest
+            w.jump(name, wall=100 * 10**9)
         w.start(*w.core, "ha1")
         until(lambda: w.now("ha1"), 40, "no new era")
     lost = (raw() - a) * 99 // 100
