@@ -567,6 +567,7 @@ TEST(Safety, ARestartedAgentKeepsNoSpanAcrossStepsThatItDidNotSee) {
   Site site(3, 1);
   FakeHost& host = site.hosts[0];
   site.loss = 1;
+  site.run(1s);
   host.offset -= 200ms;  // it was frozen
   host.wall_steps = -1s + 200ms;
   site.restart(host);

@@ -502,16 +502,20 @@ bool has_vote(const FakeServer& server) {
   });
 }
 
+// Those that can't read have no vote, but may still know of frames that the servers lack.
 TEST(Sites, HostsWhoseOwnServersAreSilentHandTheTimeToAnotherSite) {
-  Sites world("a");
-  world.run(1s);
-  for (FakeServer& server : world.servers) {
-    server.has_time = false;
-    server.anchor = server.wants_handback = true;
+  for (const Duration step : {0s, 2s}) {
+    Sites world("a");
+    world.run(1s);
+    for (FakeServer& server : world.servers) {
+      server.has_time = false;
+      server.anchor = server.wants_handback = true;
+    }
+    for (FakeHost& host : world.hosts) host.wall_steps = step;
+    world.set_site_a(&FakeServer::up, false);
+    world.run(3s);
+    for (size_t n = 3; n < 9; ++n) EXPECT_TRUE(has_vote(world.servers[n])) << n;
   }
-  world.set_site_a(&FakeServer::up, false);
-  world.run(3s);
-  for (size_t n = 3; n < 9; ++n) EXPECT_TRUE(has_vote(world.servers[n])) << n;
 }
 
 // Until one of them has a vote there, the other site can't know that any host has the time.
