@@ -20,4 +20,4 @@ Slow anchors don't count, or every lag would raise it for good.
 **Considered, and not built.** The far site could go without pins while its link is so much worse, which would keep the others narrow. But its own scope would then widen at the drift
 bound for as long as the third site is away.
 
-Tests: both files in `tests/cases/simulated`. `linking-site-returns` is the run that still fails, with 0.37 ms where 0.32 is allowed.
+Tests: both files in `tests/cases/simulated`. `linking-site-returns` is the run that still fails, with 0.89 ms where 0.32 is allowed. It fails at 3 seeds of 24.

@@ -9,7 +9,7 @@ each of them too. Each is a case, `seed-NUMBER`, that is expected to fail. The l
 | 142029646 | Two of three servers and two of three hosts reboot. `recover --trust-hosts` says that two sound hosts disagree. Repeated 3.5 s later it works, too late for the judge to count a read. | It looks like what is left of [another false refusal](../recover/trust-hosts-calls-sound-hosts-apart.md). This network replays too. Not traced. | 1 |
 | 142007047 | Hosts are 38 ms wide, with steered servers in reach. | The counters of a whole site jump by 76 ms during a one-way cut, beside a false floor. That is half of the jump, so it is probably still covered. Not traced. | 20 |
 | 142018656 | Hosts are 11 ms wide, 3 s after the last fault. | The witnesses of seven of nine servers jump, and half of the hosts reboot, at a `poll_ms` of 400. Not traced. | 8 |
-| 142009075 | A site's scope is 0.28 ms wide in the run's third second, where 0.26 is allowed. | It has two servers, and loses 3% of its packets. Not traced. | 0 |
+| 142009075 | A site's scope is 0.28 ms wide in the run's third second, where 0.26 is allowed. | It has two servers, and loses 3% of its packets. Not traced, and not mended: rarer saves changed its packets, and it has passed since, as do 300 other seeds. | 0 |
 
 Later runs, on later commits, added two calm stretches that are too wide. Both are cases too, fail on older commits as well, and were not traced.
 
