@@ -4,6 +4,8 @@
 #include <limits>
 #include <utility>
 
+#include "protocol/cluster/witnesses.h"
+
 namespace sc::quorum {
 namespace {
 
@@ -236,16 +238,11 @@ bool Followers::may_be_running(size_t seat) const {
 
 uint64_t Followers::reached_in_a_site(const std::function<uint64_t(size_t)>& value) const {
   const auto& seats = context_->membership().seats();
-  std::map<SiteId, std::vector<uint64_t>> sites;
+  std::vector<Testimony<uint64_t>> values;
   for (size_t seat = 0; seat < seats.size(); ++seat)
-    sites[seats[seat].member.site_id()].push_back(value(seat));
-  uint64_t highest = 0;
-  for (auto& [site, values] : sites) {
-    const size_t needed = context_->store.roster()->sources_needed(site);
-    std::ranges::sort(values, std::greater{});
-    if (values.size() >= needed) highest = std::max(highest, values[needed - 1]);
-  }
-  return highest;
+    values.push_back({seats[seat].member.site_id(), context_->membership().id(seat), value(seat)});
+  return strongest_borne_out(std::move(values), std::greater{}, *context_->store.roster())
+      .value_or(0);
 }
 
 // A frame takes enough servers of one site, and they need the time.
@@ -334,7 +331,7 @@ Bytes Followers::unheard_seats() const {
   return bits;
 }
 
-uint64_t Followers::reached(uint64_t Follower::*field) const {
+uint64_t Followers::reached(uint64_t Follower::* field) const {
   const Membership& membership = context_->membership();
   bool all_proven = true;
   const auto seated = [&](size_t seat) {

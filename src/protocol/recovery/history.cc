@@ -1,7 +1,9 @@
 #include "protocol/recovery/history.h"
 
 #include <algorithm>
-#include <map>
+#include <utility>
+
+#include "protocol/cluster/witnesses.h"
 
 namespace sc {
 namespace {
@@ -9,19 +11,13 @@ namespace {
 // The lowest upper edge of the cluster's time that enough servers of one site allow.
 std::optional<ClusterTime> borne_out_latest(const Era& era, const std::vector<ProbeReply>& replies,
                                             const Roster& roster) {
-  std::map<SiteId, std::vector<ClusterTime>> edges;
+  std::vector<Testimony<ClusterTime>> edges;
   for (const ProbeReply& reply : replies) {
     const auto span = reply.report.times.cluster().span();
-    if (reply.era == era && span) edges[reply.report.site].push_back(span->latest);
+    if (reply.era == era && span)
+      edges.push_back({reply.report.site, reply.report.anchor, span->latest});
   }
-  std::optional<ClusterTime> lowest;
-  for (auto& [site, latest] : edges) {
-    const size_t needed = roster.sources_needed(site);
-    if (latest.size() < needed) continue;
-    std::ranges::sort(latest);
-    lowest = std::min(lowest.value_or(ClusterTime::max()), latest[needed - 1]);
-  }
-  return lowest;
+  return strongest_borne_out(std::move(edges), std::less{}, roster);
 }
 
 // By the spans alone: no frame made before these replies has a higher horizon.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/base/vectors.h"
+#include "protocol/cluster/witnesses.h"
 
 namespace sc {
 namespace {
@@ -157,12 +158,12 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, 
 // than a row's limit can widen. Each pin on such an anchor would cost all the others some width, as
 // would a frame that pins nobody else.
 void Anchors::drop_lagging(std::vector<ProbeReply>& replies, LocalTime now) const {
-  std::map<SiteId, size_t> prompt;
-  const auto gives_time = [&](const Post& post) {
-    return post.answered && now - *post.answered < kLately && !post.lagging &&
-           ++prompt[post.site] >= roster_->sources_needed(post.site);
-  };
-  if (std::ranges::none_of(posts_, gives_time)) return;
+  Witnesses prompt;
+  for (const Post& post : posts_) {
+    if (post.answered && now - *post.answered < kLately && !post.lagging)
+      prompt.add(post.site, post.server, *roster_);
+  }
+  if (!prompt.enough()) return;
   const bool only_lagging = std::ranges::all_of(replies, &Report::lagging, &ProbeReply::report);
   std::erase_if(replies, [&](const ProbeReply& reply) {
     const auto fresh = [&](const Link& link) {

@@ -6,6 +6,7 @@
 
 #include "common/base/vectors.h"
 #include "common/time/exchange.h"
+#include "protocol/cluster/witnesses.h"
 
 namespace sc {
 namespace {
@@ -91,19 +92,20 @@ size_t Peers::sources(SiteId site, LocalTime since) const {
 // can't see a small error, so two of its own site are enough whatever the rest say.
 bool Peers::outvote(SiteId home, const Topology& topology, LocalTime now) const {
   size_t agreeing = 1;
-  std::map<SiteId, size_t> dissenters;
+  Witnesses dissenters;
   for (const Peer& peer : peers_) {
     const bool disputes = peer.disputed && now - *peer.disputed < kDisputeLifetime;
-    if (is_current(peer, now)) ++(disputes || peer.crosses ? dissenters[peer.site] : agreeing);
+    if (!is_current(peer, now)) continue;
+    if (disputes || peer.crosses) {
+      dissenters.add(peer.site, peer.server, topology);
+    } else {
+      ++agreeing;
+    }
   }
-  size_t against = 0;
-  for (const auto& [site, count] : dissenters) {
-    if (count < topology.sources_needed(site)) continue;  // it may be that site's liar
-    if (site == home) return true;
-    against += count;
-  }
+  if (dissenters.enough_in(home)) return true;
   // Once another site bears it out, a lone dissenter of this one counts too.
-  return against > 0 && against + dissenters[home] > agreeing;
+  const size_t against = dissenters.count_where_enough();
+  return against > 0 && against + dissenters.count_in(home) > agreeing;
 }
 
 // A peer whose span is wide enough to meet both sides of a dispute takes neither.

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "protocol/cluster/witnesses.h"
+
 namespace sc {
 namespace {
 
@@ -94,7 +96,7 @@ std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& r
   }
   const std::set<SiteId> slow = slow_sites(group, room);
   std::vector<Merit> all;
-  bool gives_time = false;  // some site does, without its slow anchors
+  Witnesses quick;
   for (auto& [site, merits] : sites) {
     std::ranges::sort(merits);
     // The best of three may be a liar.
@@ -102,12 +104,13 @@ std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& r
     for (size_t n = 0; n < merits.size(); ++n) {
       merits[n].slow = slow.contains(site) || lags(merits[n], usual, room);
       merits[n].spare = n >= kLeadersPerSite;
-      gives_time |= !merits[n].slow && n + 1 >= topology.sources_needed(site);
+      if (!merits[n].slow) quick.add(site, group[merits[n].index].report->anchor, topology);
     }
     blame_local_cuts(merits, group, room, evidence.rates());
     all.insert(all.end(), merits.begin(), merits.end());
   }
-  for (Merit& merit : all) merit.slow &= gives_time;
+  // Slow anchors are set aside only if some site gives time without them.
+  for (Merit& merit : all) merit.slow &= quick.enough();
   std::ranges::sort(all);
   return all;
 }

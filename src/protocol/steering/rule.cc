@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/cluster/witnesses.h"
+
 namespace sc {
 namespace {
 
@@ -131,13 +133,11 @@ class Advance {
   // Whether the holds up to `horizon` are over, and a sound oscillator is among the new rows
   // chosen.
   bool outlived(const auto& chosen, ClusterTime horizon) const {
-    const auto fresh = std::span(next_.rows).first(proofs_.size());
-    const auto heir = [&](const Row& row) { return chosen(row) && row.pin.earliest > horizon; };
-    return std::ranges::any_of(fresh, [&](const Row& one) {
-      const auto peer = [&](const Row& row) { return row.site == one.site && heir(row); };
-      return std::cmp_greater_equal(std::ranges::count_if(fresh, peer),
-                                    topology_->sources_needed(one.site));
-    });
+    Witnesses heirs;
+    for (const Row& row : std::span(next_.rows).first(proofs_.size())) {
+      if (chosen(row) && row.pin.earliest > horizon) heirs.add(row.site, row.anchor, *topology_);
+    }
+    return heirs.enough();
   }
 
   // Such a new row lacks a proof that may yet come, and as an heir it would lack it for good.
