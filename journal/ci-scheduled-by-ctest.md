@@ -18,7 +18,8 @@ Measured on a 32-vCPU guest beside other work, at a load of 40 to 130. So the se
 | models | 290 | 121 CPU s |
 | clang-tidy 22, 545 files | 4,960 | |
 | 1,236 pure tests | 635 | 28 CPU s |
-| the same under ASan: 9.8 times as much on a sample of 183 | about 6,200 | about 240 s |
+| the same under ASan: 8.6 times as much on a sample of 249 | about 5,500 | about 240 s |
+| 198 pure commands that catch planted bugs | 520 | 212 CPU s |
 | 781 tests in real time, which took 1,080 s | 380 | 110 s |
 | the audit, which took 104 s | 95 | |
 | 473 cases, which took 11,060 s | 2,090 | 242 s |
@@ -33,7 +34,7 @@ for its longest test. The sum is about 23 minutes.
 | change | gain, worked out from the table |
 | --- | --- |
 | clang-tidy 22, which skips system headers: 9.1 CPU s a file, not 25 | 4.5 minutes |
-| pure tests under ASan on 32 cores, not 8 | 10 |
+| pure tests under ASan on 32 cores, not 8 | 8.5 |
 | half a core for most cases, not two | 7 |
 | the small stages side by side, not in turn | 10 |
 | two cores for a test in real time, not four | 3 |
@@ -61,8 +62,8 @@ which in CI means a replay. The audit passed on those four cores. What this can'
 - ctest reserves nothing for a large check. It starts whatever fits, so small checks starve it until they run out. The
   largest start first. That alone put the models behind six builds, so each build claims only an eighth of the cores.
 - ctest waited for a process that a check had left behind, because it held the pipe. Checks write to files.
-- I guessed that ASan would cost the pure tests four times their CPU time. At ten times they outweigh the linter.
-- The cases' runner refused to start if `open.toml` named a case that was gone. That hid 530 cases within minutes.
-- clang-tidy 22 has about 50 more checks. Eleven had findings, all matters of taste or false, and are off with their
+- I guessed that ASan would cost the pure tests four times their CPU time. At nearly nine times they outweigh the linter.
+- The cases' runner refused to start if `open.toml` named a case that was gone. That hid every case within minutes.
+- clang-tidy 22 has over 40 more checks. Eleven had findings, all matters of taste or false, and are off with their
   reasons. Three old checks had grown: two to C and one to pointers. They are held to what version 19 did. The analyzer
   had one new finding, a null pointer that only an empty loop could leave.
