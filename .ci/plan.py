@@ -55,7 +55,8 @@ def lint() -> list[Check]:
 
 def models() -> list[Check]:
     return [Check(f"model/{part}", ["spec/check", part], timeout_s=3600)
-            for part in ("quorum", "sources", "eras", "lemmas")]
+            for part in ("quorum", "sources", "eras", "credit", "tokens", "voters", "scope_eras",
+                         "lemmas")]
 
 
 def fuzz() -> list[Check]:

@@ -225,7 +225,12 @@ Traffic host_traffic(const ServerKeys& keys, SiteId site, size_t count, int scop
   for (size_t id = 0; id < count; ++id) hosts[id] = host_keys_of(keys, id);
   std::vector<Bytes> requests = valid_requests(hosts, site, count);
   for (uint64_t id = 0; per_card > 0 && id < count; id += per_card) {
-    const HostCard card{id, fmt::format("host-{:06}", id), "site", "0.2.0"};
+    const HostCard card{.id = id,
+                        .name = fmt::format("host-{:06}", id),
+                        .site = "site",
+                        .version = "0.5.0",
+                        .run = 1,
+                        .serial = 1};
     requests[id] = seal_request({.nonce = id, .host = id, .site = site, .card = card}, hosts[id]);
   }
   return {std::move(requests), ReplyJudge(std::move(hosts), scopes)};

@@ -216,7 +216,8 @@ TEST_P(CardsByKernel, TheServerListsEveryHostWhoseCardItsKernelAnswered) {
     for (int n = 0; n < 50 && by_kernel.size() < 100; ++n) {
       // The port chooses the queue, and only the crowd's queue has a lease.
       UdpSocket socket = must(UdpSocket::open(kAnyAddress));
-      const HostCard card{.id = ++id, .name = fmt::format("h{}", id), .site = Rig::kSite};
+      const HostCard card{
+          .id = ++id, .name = fmt::format("h{}", id), .site = Rig::kSite, .run = 1, .serial = 1};
       socket.send(rig->member(0).address, seal_request({.nonce = id, .card = card}, host));
       const Bytes reply = next(socket, 200ms);
       if (peek(reply).value_or(Header{}).channel == Channel::leased_reply &&
