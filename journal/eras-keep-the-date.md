@@ -79,3 +79,5 @@ steerer, though no era could have begun, and now says so.
   The word is now taken on them too.
 - **`cluster up` can fall back on the plain word** if the wall clock has gone back. That would wait 18 minutes. It has a word of its own, which also
   vouches that no backup will be restored, and which `recover` doesn't offer.
+- **The first row that fits decides.** The 3 s in which hosts of a later era may reach all servers came first, and so hid the countdown from `status`.
+  The swarm found reads refused with no wait named. That row now only holds back a frame.

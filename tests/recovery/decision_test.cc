@@ -104,6 +104,8 @@ TEST(Decide, FollowsTheTable) {
     {"the time is kept", 10s, 1s, {has_time}, "go on"},
     {"it is, though an era is due", 1h, 1h, {has_time, trust}, "go on"},
     {"hosts of a later era may be on their way", 10s, 1s, {has_time, later_era_shown}, "listen"},
+    {"that hides no wait", 1h, 2s, {later_era_shown}, waits(kWait - 2s)},
+    {"and lets no era begin", 10s, 2s, {later_era_shown, trust}, "listen"},
     {"they have had their time", 10s, 3s, {has_time, later_era_shown}, "go on"},
     {"hosts may yet hand the time back", 10s, 1s, {no_cause_yet}, "listen"},
     {"no site can be pinned", 10s, 5s, {few_servers}, "wait"},

@@ -111,9 +111,9 @@ Word word_needed(const Outlook& outlook) {
 Step decide(const Frame& last, const Settings& settings, const Stall& stall) {
   // Each server drops its era when a host shows it a later one, but no longer once a frame has
   // come. So the hosts get time to reach them all.
-  if (stall.frames_lost && stall.waited < kHostsReturnIn && stall.hosts.era > stall.era.id)
-    return Listen{};
-  if (stall.has_time) return GoOn{};
+  const bool hosts_on_their_way =
+      stall.frames_lost && stall.waited < kHostsReturnIn && stall.hosts.era > stall.era.id;
+  if (stall.has_time) return hosts_on_their_way ? Step{Listen{}} : GoOn{};
   if (stall.hosts.fed) return wait_for_other_steerer(*stall.hosts.fed, stall.waited);
 
   const Outlook outlook(last, settings, stall);
@@ -127,7 +127,7 @@ Step decide(const Frame& last, const Settings& settings, const Stall& stall) {
   }
   if (stall.wall_in_dispute && stall.word != Word::never_ran)
     return wait_for_walls(*stall.wall_in_dispute, stall.waited);
-  return BeginEra{start};
+  return hosts_on_their_way ? Step{Listen{}} : BeginEra{start};
 }
 
 uint32_t seconds_to_era(const Step& step) {
