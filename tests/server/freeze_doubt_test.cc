@@ -185,6 +185,15 @@ TEST_F(AfterAStep, OrALittleLaterOrAskOnlyAnotherServer) {
   EXPECT_TRUE(cleared());
 }
 
+TEST_F(AfterAStep, AServerTellsItsPeersHowLongAgoAHostDid) {
+  hear_host(WallClock::stepped);
+  run(0ms, {});
+  hear_host(WallClock::steady);
+  mail = {};
+  keeper.on_message(id_of("4"), Poll{1}, now, mail);
+  EXPECT_EQ(std::get<PollReply>(mail.letters.at(0).message).hosts, (HostNews{0ms, 60ms}));
+}
+
 TEST_F(AfterAStep, AHostsOlderStepClearsNothing) {
   hear_host(WallClock::stepped);
   run(240ms, {});

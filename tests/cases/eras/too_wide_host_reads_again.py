@@ -2,8 +2,9 @@
 the question that `recover` asks), so it gives no span of the old era afterwards (B1, C4).
 
 Trigger: one host's agent is stopped. A bad NTP source steps every wall clock an hour ahead, which
-ends the era. `spanclock now` fails as too wide on every host, in each scope, so the operator runs
-`recover --no-host-survived`. NTP then steps the wall clocks back. The control has no step back.
+ends the era. `spanclock now` fails on every host, in each scope, and as too wide where an agent
+runs. So the operator runs `recover --no-host-survived`. NTP then steps the wall clocks back by
+exactly as much. The control has no step back.
 """
 
 import subprocess
@@ -19,7 +20,7 @@ def too_wide(w, host, scope):
     page = w.M / f"{host}.page"
     words = [net.B + "spanclock", "now", "--page", page, "--scope", scope]
     done = subprocess.run(words, capture_output=True, text=True)
-    return done.returncode != 0 and "wide" in done.stdout + done.stderr
+    return done.returncode != 0 and (host == "ha3" or "wide" in done.stdout + done.stderr)
 
 
 with net.Net([3], hosts=3, remote=False, burst=0, direct=True) as w:
