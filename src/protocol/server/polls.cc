@@ -12,7 +12,7 @@ constexpr Duration kReplyLifetime = 3s;
 constexpr size_t kNearPerRound = 3;
 constexpr size_t kFarPerRound = 9;
 // With so many polls unanswered, a peer is asked only in its turn.
-constexpr ptrdiff_t kMostUnanswered = 3;
+constexpr size_t kMostUnanswered = 3;
 // Enough for two of a site to answer.
 constexpr size_t kTriesPerRound = 3;
 
@@ -42,18 +42,19 @@ void Polls::set_roster(const Roster& roster, const Member& self) {
 // A third of the polls go round, so that every link stays known, and the rest to the tightest
 // links.
 void Polls::add_links(const std::vector<ServerId>& ring, size_t most,
-                      const std::vector<ServerId>& tightest, std::vector<ServerId>& targets) const {
+                      const std::vector<ServerId>& tightest, const SentPolls& sent,
+                      std::vector<ServerId>& targets) const {
   const size_t end = targets.size() + most;
   add_in_turn(ring, ring.size() <= most || tightest.empty() ? most : most / 3, round_, targets);
   for (const ServerId server : tightest) {
     if (targets.size() < end && has(ring, server) && !has(targets, server) &&
-        std::ranges::count(asked_, server, &Asked::server) < kMostUnanswered)
+        sent.count_to(server) < kMostUnanswered)
       targets.push_back(server);
   }
 }
 
 std::vector<ServerId> Polls::targets(const std::vector<ServerId>& anchors, const Topology& topology,
-                                     const Needs& needs) {
+                                     const Needs& needs, const SentPolls& sent) {
   std::vector<ServerId> near_anchors;
   std::vector<ServerId> far_anchors;
   for (const ServerId anchor : anchors) {
@@ -66,8 +67,8 @@ std::vector<ServerId> Polls::targets(const std::vector<ServerId>& anchors, const
     if (has(near_, server) && !has(near_anchors, server)) near_anchors.push_back(server);
   }
   std::vector<ServerId> targets;
-  add_links(near_anchors, kNearPerRound, needs.tightest, targets);
-  if (needs.links) add_links(far_anchors, kFarPerRound, needs.tightest, targets);
+  add_links(near_anchors, kNearPerRound, needs.tightest, sent, targets);
+  if (needs.links) add_links(far_anchors, kFarPerRound, needs.tightest, sent, targets);
   if (needs.far_time) add_in_turn(far_anchors, kTriesPerRound, round_, targets);
   if (needs.sources) add_in_turn(near_, kTriesPerRound, round_, targets);
   if (needs.any_source) add_in_turn(far_, kTriesPerRound, round_, targets);
@@ -75,23 +76,27 @@ std::vector<ServerId> Polls::targets(const std::vector<ServerId>& anchors, const
   return targets;
 }
 
-void Polls::sent(uint64_t nonce, ServerId server, LocalTime now) {
+void SentPolls::add(uint64_t nonce, ServerId server, LocalTime now) {
   while (!asked_.empty() && now - asked_.front().sent > kReplyLifetime) asked_.pop_front();
   asked_.push_back({nonce, server, now});
 }
 
-void Polls::on_departure(const Departure& departure) {
+void SentPolls::on_departure(const Departure& departure) {
   const auto asked =
       std::ranges::find(asked_.rbegin(), asked_.rend(), departure.tag, &Asked::nonce);
   if (asked != asked_.rend()) asked->sent = std::max(asked->sent, departure.sent);
 }
 
-std::optional<Link> Polls::on_reply(ServerId from, const PollReply& reply, LocalTime received) {
+std::optional<Link> SentPolls::on_reply(ServerId from, const PollReply& reply, LocalTime received) {
   const auto asked = std::ranges::find(asked_.rbegin(), asked_.rend(), reply.nonce, &Asked::nonce);
   if (asked == asked_.rend() || asked->server != from) return std::nullopt;
   const Link link{reply.oscillator, {asked->sent, reply.received}, {reply.replied, received}};
   asked_.erase(std::next(asked).base());
   return link;
+}
+
+size_t SentPolls::count_to(ServerId server) const {
+  return std::ranges::count(asked_, server, &Asked::server);
 }
 
 }  // namespace sc

@@ -13,6 +13,25 @@
 
 namespace sc {
 
+// Those that await a reply. They are timed on one counter.
+class SentPolls {
+ public:
+  void add(uint64_t nonce, ServerId server, LocalTime now);
+  void on_departure(const Departure& departure);
+  // The two messages of the exchange, if the reply is the first to a poll of that server.
+  std::optional<Link> on_reply(ServerId from, const PollReply& reply, LocalTime received);
+  size_t count_to(ServerId server) const;
+
+ private:
+  struct Asked {
+    uint64_t nonce = 0;
+    ServerId server = 0;
+    LocalTime sent;
+  };
+
+  std::deque<Asked> asked_;
+};
+
 class Polls {
  public:
   // What a server needs beyond time from its own site's anchors, which it always asks for.
@@ -27,24 +46,12 @@ class Polls {
 
   void set_roster(const Roster& roster, const Member& self);
   std::vector<ServerId> targets(const std::vector<ServerId>& anchors, const Topology& topology,
-                                const Needs& needs);
-
-  void sent(uint64_t nonce, ServerId server, LocalTime now);
-  void on_departure(const Departure& departure);
-  // The two messages of the exchange, if the reply is the first to a poll of that server.
-  std::optional<Link> on_reply(ServerId from, const PollReply& reply, LocalTime received);
-  // The counter that they were timed on has ended.
-  void forget_sent() { asked_.clear(); }
+                                const Needs& needs, const SentPolls& sent);
 
  private:
-  struct Asked {
-    uint64_t nonce = 0;
-    ServerId server = 0;
-    LocalTime sent;
-  };
-
   void add_links(const std::vector<ServerId>& ring, size_t most,
-                 const std::vector<ServerId>& tightest, std::vector<ServerId>& targets) const;
+                 const std::vector<ServerId>& tightest, const SentPolls& sent,
+                 std::vector<ServerId>& targets) const;
 
   ServerId self_ = 0;
   SiteId site_ = 0;
@@ -52,7 +59,6 @@ class Polls {
   std::vector<ServerId> near_;
   std::vector<ServerId> far_;
   size_t round_ = 0;
-  std::deque<Asked> asked_;
 };
 
 }  // namespace sc

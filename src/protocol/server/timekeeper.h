@@ -15,6 +15,7 @@
 #include "common/wire/datagram.h"
 #include "protocol/cluster/floor_trial.h"
 #include "protocol/recovery/freeze_doubt.h"
+#include "protocol/server/breaks.h"
 #include "protocol/server/now.h"
 #include "protocol/server/polls.h"
 #include "protocol/server/time_search.h"
@@ -40,11 +41,11 @@ class Timekeeper {
   void on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out);
   void on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out);
   void on_message(ServerId from, const Pins& pins, LocalTime received, Mail& out);
-  void on_departure(const Departure& departure) { polls_.on_departure(departure); }
+  void on_departure(const Departure& departure) { life_.sent.on_departure(departure); }
   void on_wall_clock(const Handback& handback);
   void on_handback(const Handback& handback);
   void on_timer(Mail& out);
-  LocalTime next_timer() const { return next_round_; }
+  LocalTime next_timer() const { return life_.next_round; }
 
   void describe(Service& service) const;
   void describe(ServerStatus& status, LocalTime now) const;
@@ -59,11 +60,11 @@ class Timekeeper {
     bool operator==(const Outline&) const = default;
   };
   Outline outline() const;
-  OscillatorId oscillator() const { return oscillator_; }
-  bool in_dispute() const { return state_.in_dispute(ticks()); }
-  bool maybe_frozen() const { return freeze_.open(); }
+  OscillatorId oscillator() const { return life_.oscillator; }
+  bool in_dispute() const { return life_.state.in_dispute(ticks()); }
+  bool maybe_frozen() const { return life_.freeze.open(); }
   // Whether its span or its wall clock has just jumped, so that the two say little of each other.
-  bool clocks_in_doubt() const { return maybe_frozen() || search_.parted(); }
+  bool clocks_in_doubt() const { return maybe_frozen() || life_.search.parted(); }
 
  private:
   // Between this site and another.
@@ -72,13 +73,31 @@ class Timekeeper {
     FloorTrial trial;
   };
 
+  // All that rests on one oscillator being sound. `restart` replaces it whole, so nothing here
+  // outlasts a break unless `restart` hands it on.
+  struct Life {
+    OscillatorId oscillator = 0;  // the id that peers know
+    LocalTime began;
+    LocalTime fault_recent_until;
+    TimeState state;
+    FreezeDoubt freeze;
+    TimeSearch search;
+    LocalTime next_round;
+    SentPolls sent;
+    std::vector<ServerId> probed_anchors;  // the newest probe's, which count until
+    LocalTime probed_until = LocalTime::min();
+  };
+
   LocalTime ticks() const { return now_.instant.ticks; }
   const Settings& settings() const { return roster_->settings; }
   const std::vector<ServerId>& anchors() const;
   Duration poll_period() const;
-  void begin_oscillator(bool after_fault);
-  void start_afresh(std::string_view why, Mail& out);
-  void carry_over(Parting parting, bool after_fault);
+  Life new_life(TimeState state, bool parted);
+  Parting no_gap() const { return {now_.instant, now_.instant}; }
+  // Goes on as a new oscillator.
+  void restart(Break cause, Parting parting);
+  // The same with no gap, after telling the operator why.
+  void restart(Break cause, Mail& out);
   Duration floor_to(ServerId server, Duration theirs, const Link& exchange, const Rates& rates,
                     Mail& out);
   Duration own_floor(SiteId site) const;
@@ -92,27 +111,17 @@ class Timekeeper {
   std::shared_ptr<const Roster> roster_;
   Topology topology_;
   Handbacks::Backing backing_;
-  std::vector<ServerId> probed_anchors_;  // the newest probe's, which count until
-  LocalTime probed_until_ = LocalTime::min();
+  Life life_;
 
-  TimeState state_;
   // The time when this process took it from its note, until a frame passes that. Copies of the
   // servers may have run meanwhile.
   std::optional<ClusterTime> resumed_at_;
   uint64_t ended_era_ = 0;  // the note's, if a host is in a later one; peers can't give it back
-  FreezeDoubt freeze_;
   HostSteps hosts_;
   std::map<SiteId, Floor> floors_;
-  // These are tied to one oscillator.
-  OscillatorId oscillator_ = 0;  // the id that peers know
-  LocalTime began_;
-  LocalTime fault_recent_until_;
   Polls polls_;
-  TimeSearch search_{{}, false};
-
-  LocalTime next_round_;
   uint64_t clock_faults_ = 0;
-  uint64_t brief_oscillators_ = 0;  // begun since one lasted a round
+  uint64_t brief_oscillators_ = 1;  // begun since one lasted a round
 };
 
 }  // namespace sc
