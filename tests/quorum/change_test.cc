@@ -25,19 +25,18 @@ TEST(Change, CountsNoServerThatHasOnlyJustDied) {
 TEST(Change, IsConfirmedHoweverManyOthersAreAskedFor) {
   Story world({.members = 3});
   const uint64_t version = world.quorum(0).roster()->version;
-  const auto first = asks_for(polling(111ms), version, world.random);
+  const auto first = asks_for(world, 0, polling(111ms), version);
   ASSERT_THAT(std::get<Outcome>(call(world, 0, first)), kDone);
   for (int n = 0; n < 20; ++n) ASSERT_THAT(change(world, 0, polling(200ms + 1ms * n)), kDone);
   for (size_t n = 0; n < quorum::kChangesRemembered; ++n)
-    call(world, 0, asks_for(polling(1s), version, world.random));
+    call(world, 0, asks_for(world, 0, polling(1s), version));
   EXPECT_THAT(std::get<Outcome>(call(world, 0, first)), kDone);
 }
 
 TEST(Change, ThatASteererLeftUndoneIsKnownToBeSoAfterItHasResigned) {
   Story world({.members = 3});
   const uint64_t version = world.quorum(0).roster()->version;
-  auto late = asks_for(polling(111ms), version, world.random);
-  std::get<AskChange>(late.front()).epoch = world.quorum(0).epoch();
+  const auto late = asks_for(world, 0, polling(111ms), version);
   const Index former = world.leader();
   const Index next = world.followers().front();
   ASSERT_THAT(change(world, former, polling(222ms)), kDone);
@@ -49,13 +48,8 @@ TEST(Change, ThatASteererLeftUndoneIsKnownToBeSoAfterItHasResigned) {
 TEST(Change, IsKnownToBeUndoneAfterSeveralResignationsButNeverIfItWasMade) {
   Story world({.members = 3});
   const uint64_t version = world.quorum(0).roster()->version;
-  const auto request = [&](Duration poll) {
-    auto asks = asks_for(polling(poll), version, world.random);
-    std::get<AskChange>(asks.front()).epoch = world.quorum(0).epoch();
-    return asks;
-  };
-  const auto made = request(111ms);
-  const auto late = request(112ms);
+  const auto made = asks_for(world, 0, polling(111ms), version);
+  const auto late = asks_for(world, 0, polling(112ms), version);
   const auto known_since = [&](const std::vector<Ask>& asks) {
     return std::get<Outcome>(call(world, world.leader(), asks)).known_since;
   };
@@ -71,7 +65,7 @@ TEST(Change, IsKnownToBeUndoneAfterSeveralResignationsButNeverIfItWasMade) {
 TEST(Change, IsNotKnownToBeUndoneAfterASteererHasCrashed) {
   Story world({.members = 3});
   const uint64_t version = world.quorum(0).roster()->version;
-  auto made = asks_for(polling(111ms), version + 1, world.random);
+  auto made = asks_for(world, 0, polling(111ms), version + 1);
   ASSERT_THAT(change(world, world.leader(), polling(222ms)), kDone);
   ASSERT_THAT(transfer(world, world.leader(), world.followers().front()), kDone);
   auto& ask = std::get<AskChange>(made.front());
@@ -115,7 +109,7 @@ class AtLevelOne : public World {
       start(n);
     }
     EXPECT_TRUE(calm_down());
-    raising = asks_for(Settings{}, quorum(0).roster()->version, random);
+    raising = asks_for(*this, 0, Settings{}, quorum(0).roster()->version);
   }
   Outcome raise() { return std::get<Outcome>(call(*this, steerer().value(), raising)); }
 
@@ -159,8 +153,7 @@ TEST(Change, FromBeforeTheDisksWentBackIsStale) {
   World world({.members = 3, .first_counter = std::nullopt});
   const Disks founding = disks_of(world);
   ASSERT_TRUE(world.calm_down());
-  auto old = asks_for(polling(111ms), world.quorum(0).roster()->version, world.random);
-  std::get<AskChange>(old.front()).epoch = world.quorum(0).epoch();
+  const auto old = asks_for(world, 0, polling(111ms), world.quorum(0).roster()->version);
   world.run(2s);
   for (Index n = 0; n < world.size(); ++n) {
     world.power_off(n);
@@ -170,6 +163,9 @@ TEST(Change, FromBeforeTheDisksWentBackIsStale) {
   ASSERT_TRUE(world.calm_down());
   ASSERT_EQ(world.quorum(0).roster()->version, std::get<AskChange>(old.front()).against);
   EXPECT_THAT(std::get<Outcome>(call(world, 0, old)), kStale);
+  auto unsaid = old;
+  std::get<AskChange>(unsaid.front()).epoch = 0;
+  EXPECT_THAT(std::get<Outcome>(call(world, 0, unsaid)), kStale) << "and so is one with no epoch";
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "operator.h"
 
+#include <algorithm>
 #include <memory>
 
 #include "common/wire/codec.h"
@@ -12,15 +13,24 @@ bool is_final(const Answer& answer) {
   return outcome == nullptr || outcome->kind != Outcome::Kind::pending;
 }
 
-}  // namespace
+// A server that is down, or has never had a steerer, knows of none.
+Epoch epoch_at(World& world, Index server) {
+  return std::max<Epoch>(world[server].quorum ? world.quorum(server).epoch() : 0, 1);
+}
 
-std::vector<Ask> asks_for(const Change& change, uint64_t against, Random& random) {
+std::vector<Ask> asks_in(Epoch epoch, const Change& change, uint64_t against, Random& random) {
   const uint64_t id = random();
   std::vector<Ask> asks;
   for (Piece& piece : cut_into_pieces(encode(change))) {
-    asks.emplace_back(AskChange{id, against, std::move(piece)});
+    asks.emplace_back(AskChange{id, against, std::move(piece), epoch});
   }
   return asks;
+}
+
+}  // namespace
+
+std::vector<Ask> asks_for(World& world, Index server, const Change& change, uint64_t against) {
+  return asks_in(epoch_at(world, server), change, against, world.random);
 }
 
 Answer call(World& world, Index server, const std::vector<Ask>& asks, Duration limit) {
@@ -49,8 +59,15 @@ Roster fetch_roster(World& world, Index server) {
 
 Outcome change(World& world, Index server, const Change& wanted, Duration limit) {
   const auto& roster = world.quorum(server).roster();
-  const auto asks = asks_for(wanted, roster ? roster->version : 0, world.random);
-  return std::get<Outcome>(call(world, server, asks, limit));
+  const uint64_t against = roster ? roster->version : 0;
+  const LocalTime end = world.now() + limit;
+  for (Epoch epoch = epoch_at(world, server);;) {
+    const auto asks = asks_in(epoch, wanted, against, world.random);
+    auto outcome = std::get<Outcome>(call(world, server, asks, end - world.now()));
+    const Epoch present = epoch_at(world, world.steerer().value_or(server));
+    if (outcome.kind != Outcome::Kind::stale || present == epoch) return outcome;
+    epoch = present;
+  }
 }
 
 Outcome add(World& world, Index server, Index newcomer, Duration limit) {
