@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "judge/health.h"
 #include "judge/histogram.h"
 #include "judge/read.h"
 #include "scenario/situation.h"
@@ -103,6 +104,8 @@ class HostCheck {
     std::atomic<RunTime> healthy_from{-kEndOfTime};
     std::atomic<RunTime> steered_from{-kEndOfTime};   // healthy, and by a majority of the cluster
     std::atomic<RunTime> restored_from{-kEndOfTime};  // and a server of its own site runs
+
+    void follow(const Health& health, Scope scope, RunTime now);
   };
 
   struct alignas(64) Host {

@@ -97,6 +97,7 @@ class Leeway {
   double fade() const;                       // the least rate at which an excess must fall
   bool exchanged(NodeId a, NodeId b) const;  // for the last 3 s, over links that no fault has hit
   void forget_the_past();
+  void note_hits();
   void survey();
   void mark(Strike& strike);
   void note_outage();

@@ -107,8 +107,8 @@ void WidthCheck::blame(const Read& read, const Bound& bound, std::optional<Known
         leeway_->quiet() ? "with no fault in force" : "with steered servers in reach");
   };
   (defect ? known_[*defect] : violations_[kind()]).add([&] {
-    const std::string who = fmt::format(
-        "{} at {:.3f} s", name_in_scope((*nodes_)[read.host], read.scope), to_seconds(read.began));
+    std::string who = fmt::format("{} at {:.3f} s", name_in_scope((*nodes_)[read.host], read.scope),
+                                  to_seconds(read.began));
     if (!read.span) return who;
     return fmt::format("{} had {:.3f} ms, where the limit is {:.3g} + {:.3f}", who,
                        to_ms(read.span->half_width()), to_ms(bound.limit), to_ms(bound.extra));

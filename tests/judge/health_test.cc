@@ -19,11 +19,12 @@ class Hosts : public testing::Test {
     situation = calm_situation(scenario, draw_nodes(scenario));
   }
   // The sites whose hosts are bound in this kind of scope.
-  std::string bound(Scope scope, PerScope<bool> Health::*how = &Health::bound) const {
+  std::string bound(Scope scope, bool by_cluster = false) const {
     std::string sites;
     const auto hosts = health_of_hosts(situation, scenario);
     for (NodeId id = kFirstHost; id < hosts.size(); ++id) {
-      if ((hosts[id].*how)[scope]) sites += scenario.sites[id - kFirstHost].name;
+      if ((by_cluster ? hosts[id].by_cluster : hosts[id].bound)[scope])
+        sites += scenario.sites[id - kFirstHost].name;
     }
     return sites;
   }
@@ -66,7 +67,7 @@ TEST_F(Hosts, OfACutOffSiteAreBoundInItsOwnScope) {
   EXPECT_EQ(bound(Scope::cluster), "bcde");
   EXPECT_THAT(bound(Scope::region), testing::StartsWith("b"));
   EXPECT_EQ(bound(Scope::site), "abcd");
-  EXPECT_EQ(bound(Scope::site, &Health::by_cluster), "bcd");
+  EXPECT_EQ(bound(Scope::site, /*by_cluster=*/true), "bcd");
 }
 
 TEST_F(Hosts, OfACutOffRegionAreBoundInItWhileMostOfItsServersRun) {
