@@ -1,5 +1,5 @@
-"""Right: after losing every process but no server's machine, `recover --down-for` brings the cluster
-back in its era, however long the stop (C38).
+"""Right: after losing every process but no server's machine, `recover --down-for` brings the
+cluster back in its era, however long the stop (C38).
 Trigger: all servers and agents stop for 15 minutes, which pass here by advancing every clock alike.
 One more host, which has no span yet, then starts with them. With the argument `rebooted` there is
 no such host, but the three have rebooted. In the control neither happens."""
