@@ -23,7 +23,7 @@ We first left it open for that reason. But refusing is right in both runs, and c
 | what may bear it out | outcome |
 | --- | --- |
 | only a start of chronyd that the server watched | Right, but a server that starts after its chronyd never gets UTC, and that is the common boot. |
-| also an NTP source that measures twice, and agrees | Twice, since an interleaved measurement reaches back a poll. With polls of 1 s the reference was good after 4.1 s. |
+| also an NTP source that measures twice, and agrees | Twice, since an interleaved measurement reaches back a poll. With polls of 1 s the reference was good after 4.1 s, and with the default of 64 s after 130 s. |
 | also a `refclock` beside no NTP source | chronyd can't have started on pulses alone, but for `local`. No reply says whether it has that, but such pulses keep its stratum, so we ask for stratum 0. Good after 2.1 s. |
 
 "The only source" would have been too narrow: a receiver is often two `refclock`s, its pulses and its messages. So any other must be on the same second.
