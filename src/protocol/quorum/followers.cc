@@ -239,6 +239,7 @@ bool Followers::may_be_running(size_t seat) const {
 uint64_t Followers::reached_in_a_site(const std::function<uint64_t(size_t)>& value) const {
   const auto& seats = context_->membership().seats();
   std::vector<Testimony<uint64_t>> values;
+  values.reserve(seats.size());
   for (size_t seat = 0; seat < seats.size(); ++seat)
     values.push_back({seats[seat].member.site_id(), context_->membership().id(seat), value(seat)});
   return strongest_borne_out(std::move(values), std::greater{}, *context_->store.roster())
