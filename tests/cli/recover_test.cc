@@ -60,7 +60,7 @@ TEST(Recover, TakesADurationOnlyWithItsUnitAndWithinItsLimits) {
         << text;
   EXPECT_TRUE(
       ended(spanclock({"recover", "--down-for", "4m", "--no-host-survived"}), 2, "excludes"));
-  TestCluster cluster({.servers = 3, .hosts = 1});
+  const TestCluster cluster({.servers = 3, .hosts = 1});
   cluster.await_healthy();
   EXPECT_TRUE(ended(cluster.admin({"recover", "--down-for", "1.5m"}), 1, "For at least 90 s"));
   EXPECT_TRUE(ended(cluster.admin({"recover", "--down-for", "1.5m", "--yes"}), 0, "your word"));

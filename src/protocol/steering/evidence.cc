@@ -22,8 +22,10 @@ std::optional<Span> Knowledge::span() const {
 }
 
 Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Topology& topology)
-    : reports_(std::move(reports)), rates_(last.era.rates()), topology_(&topology) {
-  if (last.gap) credit_ = {last.gap->end, last.credit};
+    : reports_(std::move(reports)),
+      rates_(last.era.rates()),
+      topology_(&topology),
+      credit_{last.gap.value_or(SteeringGap{}).end, last.credit} {
   std::set<SiteId> sites;
   for (const Report& report : reports_) {
     nodes_.push_back({report.at, report.site});
