@@ -40,15 +40,16 @@ void OwnClock::begin_round(const std::optional<Estimate>& held, bool counts) {
 }
 
 void OwnClock::admit_jump(Duration jump, std::optional<ClusterTime> since, AgentCounts& counts) {
-  if (since) confirmed_ = std::min(confirmed_, *since - kReadMargin);
+  if (since) confirmed_ = std::min(confirmed_.value_or(*since), *since - kReadMargin);
   probation_ = kRoundsOnProbation;
   if (jumped_) return;
   jumped_ = doubt_open_ = true;
-  if (!doubt_.any() || confirmed_ - doubt_.until > kSameDoubt) {
-    doubt_ = {.from = confirmed_};
+  const ClusterTime from = confirmed_.value_or(ClusterTime{});
+  if (!doubt_.any() || from - doubt_.until > kSameDoubt) {
+    doubt_ = {.from = from};
     least_until_ = {};
   }
-  doubt_.from = std::min(doubt_.from, confirmed_);
+  doubt_.from = std::min(doubt_.from, from);
   doubt_.until = ClusterTime{kLargestDuration};
   doubt_.add_jump(jump);
   ++counts.jumps;

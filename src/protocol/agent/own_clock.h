@@ -43,7 +43,9 @@ class OwnClock {
 
  private:
   Doubt doubt_;
-  ClusterTime confirmed_;  // before this, the clocks were sound as far as servers can tell
+  // Before this, the clocks were sound as far as servers can tell. None until a round has begun
+  // with a span.
+  std::optional<ClusterTime> confirmed_;
   ClusterTime least_until_;
   LocalTime synced_{-kLargestTicks};
   uint8_t probation_ = 0;  // rounds
