@@ -44,6 +44,11 @@ class AgentDriver {
     uint64_t tag = 0;  // 0: its stamp is not awaited
     Instant before;
   };
+  // The list of windows as it stood when a break of the clocks took the span.
+  struct Gap {
+    ClusterTime complete_since;
+    ClusterTime from;
+  };
   struct Opened;
 
   explicit AgentDriver(Opened&& opened);
@@ -52,7 +57,8 @@ class AgentDriver {
   void step(bool receive);
   Instant read_clock();
   bool receive_batch(Outbox& out);
-  void publish_doubts(const DoubtfulWindow& latest);
+  void begin_gap();
+  void publish_doubts(const DoubtfulWindow& latest, bool tested);
   void publish_slot(const AgentReport& report, const Doubt& doubt);
   void close_doubt(const AgentReport& report);
   void renew_page();
@@ -80,8 +86,10 @@ class AgentDriver {
   DoubtfulWindow inherited_;
   DoubtList doubts_;
   std::optional<DoubtList> published_doubts_;
-  ClusterTime doubt_closed_;  // where the agent ends its latest doubt
-  ClusterTime doubt_lasted_;  // and where it ended for readers
+  std::optional<ClusterTime> tested_until_;  // syncs have tested the reads before this
+  std::optional<Gap> gap_;                   // until there is a span again
+  ClusterTime doubt_closed_;                 // where the agent ends its latest doubt
+  ClusterTime doubt_lasted_;                 // and where it ended for readers
   std::array<Sent, 16> sent_{};
   size_t sends_ = 0;
   uint64_t next_look_up_ = 0;  // in rounds, as is the next

@@ -107,8 +107,11 @@ std::string summary_text(const HostState& state) {
   for (const std::string& warning : state.warnings()) rows.push_back({"WARNING", warning});
   if (!state.doubts.windows.empty()) {
     rows.push_back(
-        {"DOUBTFUL", fmt::format("this host's clocks have jumped {} time(s). Stamps that touch",
-                                 state.doubtful.count)});
+        {"DOUBTFUL",
+         state.doubtful.count == 0
+             ? "this host was suspended or moved between two syncs. Stamps that touch"
+             : fmt::format("this host's clocks have jumped {} time(s). Stamps that touch",
+                           state.doubtful.count)});
   }
   for (const auto& [from, to] : state.doubts.windows)
     rows.push_back({"", fmt::format("{} to {} may be wrong", date_text(from), date_text(to))});
