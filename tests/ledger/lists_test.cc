@@ -74,6 +74,19 @@ TEST_F(Lists, ACommitStampOrANarrowerScopeNeedsMoreOfTheList) {
   EXPECT_EQ(outcome_of("host,stamp\nh,510000000\nh,2000000000\n"), "0/1/0");
 }
 
+TEST_F(Lists, AnEventInAGapLeavesItsHostNoProofOfAPair) {
+  set_list("sure,clear,-9,9\nh,clear,100,199\nh,clear,300,399\n");
+  const auto pair_beside = [&](int64_t other) {
+    outcome_of(fmt::format("id,host,earliest_ns,latest_ns\na,sure,0,0\nb,h,350,351\nc,h,{0},{0}\n",
+                           other));
+    return check_pair(options, "a", "b").value().verdict;
+  };
+  EXPECT_EQ(pair_beside(150), Verdict::proved);
+  EXPECT_EQ(pair_beside(50), Verdict::unproved);
+  EXPECT_EQ(pair_beside(250), Verdict::unproved);
+  EXPECT_EQ(pair_beside(450), Verdict::proved);  // the ledger has grown since the list was taken
+}
+
 TEST_F(Lists, AnUnknownKindIsRefused) {
   EXPECT_THAT(outcome_at(1, 2, "h,clean,0,9\n"), HasSubstr("list:3: kind is \"clean\""));
 }

@@ -61,6 +61,11 @@ bool Doubts::covers(const Ranges& ranges, Edges span) {
   return range != ranges.end() && range->second <= span.earliest;
 }
 
+bool Doubts::in_gap(const Ranges& ranges, Edges span) {
+  const auto next = ranges.lower_bound(span.earliest);
+  return next != ranges.end() && next->second > span.latest;
+}
+
 void Doubts::widen(std::string_view host, bool commit_stamp, Stamp& stamp) const {
   const Scope scope = stamp.widest_scope();
   const Edges span = stamp.spans[scope];
@@ -68,8 +73,10 @@ void Doubts::widen(std::string_view host, bool commit_stamp, Stamp& stamp) const
   const auto found = hosts_.find(host);
   // A store for every event would have the threads contend.
   if (found != hosts_.end() && !found->second.matched) found->second.matched = true;
-  if (found == hosts_.end() ||
-      !covers(found->second.listed, padded(read, scope == Scope::cluster ? 0 : kWidestSpanNs))) {
+  const Edges reach = padded(read, scope == Scope::cluster ? 0 : kWidestSpanNs);
+  if (found == hosts_.end() || !covers(found->second.listed, reach)) {
+    if (found != hosts_.end() && !found->second.lost_a_list && in_gap(found->second.listed, reach))
+      found->second.lost_a_list = true;
     replace_spans(stamp, {INT64_MIN, INT64_MAX}, Trust::unlisted);
     return;
   }
@@ -83,6 +90,12 @@ void Doubts::widen(std::string_view host, bool commit_stamp, Stamp& stamp) const
   replace_spans(stamp,
                 {std::min(span.earliest, first->second), ends_inside ? last->first : span.latest},
                 Trust::doubtful);
+}
+
+void Doubts::allow_for_lost_list(std::string_view host, Stamp& stamp) const {
+  const auto found = hosts_.find(host);
+  if (found != hosts_.end() && found->second.lost_a_list)
+    replace_spans(stamp, {INT64_MIN, INT64_MAX}, Trust::unlisted);
 }
 
 std::optional<std::string> Doubts::unmatched_host() const {

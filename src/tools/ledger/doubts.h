@@ -28,6 +28,10 @@ class Doubts {
   // the latest edge of a span that may have reached further back.
   void widen(std::string_view host, bool commit_stamp, Stamp& stamp) const;
 
+  // After all events have been widened. If one lay in a gap of its host's lists, a list was lost,
+  // and a wrong stamp of that time could lie anywhere. So none of that host's counts as listed.
+  void allow_for_lost_list(std::string_view host, Stamp& stamp) const;
+
   // A host that has windows alone, and that `widen` was never asked about.
   std::optional<std::string> unmatched_host() const;
 
@@ -36,6 +40,8 @@ class Doubts {
   using Ranges = std::map<int64_t, int64_t>;
   static void join(Ranges& ranges, Edges range);
   static bool covers(const Ranges& ranges, Edges span);
+  // The span touches no range, and one follows it.
+  static bool in_gap(const Ranges& ranges, Edges span);
 
   struct Host {
     Ranges in_cluster;
@@ -45,6 +51,7 @@ class Doubts {
     Ranges clear;
     Ranges listed;  // the clear times, and the windows that adjoin them
     mutable std::atomic<bool> matched = false;
+    mutable std::atomic<bool> lost_a_list = false;
   };
   struct LessInAnyCase {
     using is_transparent = void;

@@ -56,6 +56,7 @@ class Input {
   Result<uint64_t> scan(unsigned workers, const Take& take, const InTurn& in_turn = {});
 
   const Census& census() const { return census_; }
+  const Doubts& doubts() const { return schema_.doubts; }
 
   // With its span in that scope, or else in its widest. From any thread, but not during a scan.
   Mention mention(const Stamp& stamp, std::optional<Scope> scope = {}) const;

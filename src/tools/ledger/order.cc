@@ -301,6 +301,7 @@ Result<Claim> check_pair(const Options& options, std::string_view first, std::st
   Input input(options.paths, names_for(By::file, options.names), std::move(doubts));
   const std::array ids{first, second};
   std::array<std::optional<Stamp>, 2> found;
+  std::array<std::string, 2> hosts;
   std::array<std::optional<CommitStamp>, 2> commit_stamps;
   std::optional<std::pair<Stamp, Stamp>> twins;
   std::mutex mutex;
@@ -311,6 +312,7 @@ Result<Claim> check_pair(const Options& options, std::string_view first, std::st
           const size_t i = event.id == first ? 0 : 1;
           if (!found[i]) {
             found[i] = event.stamp;
+            hosts[i] = event.host;
             commit_stamps[i] = event.commit_stamp;
           }
           if (!found[i]->same_spans(event.stamp) || commit_stamps[i] != event.commit_stamp)
@@ -319,9 +321,11 @@ Result<Claim> check_pair(const Options& options, std::string_view first, std::st
         return Result<>{};
       }));
   if (twins) return fail_as_twins(input, twins->first, twins->second, options.names[kId]);
-  for (const size_t i : {0, 1})
+  for (const size_t i : {0, 1}) {
     if (!found[i])
       return fail("none of the {} events has the {} {}", events, options.names[kId], shown(ids[i]));
+    input.doubts().allow_for_lost_list(hosts[i], *found[i]);
+  }
   Claim claim = claim_of({judge(*found[0], *found[1]), found[0], *found[1]}, input);
   if (commit_stamps[0]) {
     claim.serial = judge_serial(*commit_stamps[0], *commit_stamps[1]);
