@@ -51,7 +51,7 @@ could have seen it whole. Now any two within 2 s become one, with the largest ju
 ## What is left
 
 - A stamp is placed by its value alone. If a list is lost by a reboot, a stamp that had jumped forward by more than the time until the next
-  list began lies in that list's clear time. Only a saved list, or a boot id in each record, would show it.
+  list began lies in that list's clear time. Only a saved list, or a boot id in each record, would show it. [`--pair` notices most such losses](breaking-the-hosts-fixes.md).
 - A list holds the windows that the agent found. [Some jumps get none](../docs/clocks.md#when-all-clocks-jump-together).
 - The library gives only the latest window.
 
