@@ -2,6 +2,7 @@
 
 // What messages between two oscillators prove about them: none arrives before it left.
 
+#include "common/time/floor.h"
 #include "common/time/rates.h"
 
 namespace sc {
@@ -39,7 +40,7 @@ struct Link {
   Duration round_trip(const Rates& rates) const;
   // Whether the two took less than a least one-way delay allows.
   bool beats(Duration floor, const Rates& rates) const {
-    return floor > 0ns && round_trip(rates) + kContradictionTolerance < 2 * floor;
+    return floor > 0ns && beats_floor(round_trip(rates), floor, kContradictionTolerance);
   }
   // True if no two oscillators within the drift bound can have produced both.
   bool contradicts(const Link& other, const Rates& rates) const;

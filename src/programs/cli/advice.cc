@@ -168,7 +168,7 @@ std::vector<std::string> geography_warnings(const Roster& roster,
 Result<> check_floors(const Settings& settings, const std::vector<SitePair>& pairs) {
   for (const SitePair& pair : pairs) {
     const Duration floor = settings.floor(id_of(pair.site_a), id_of(pair.site_b));
-    if (2 * floor <= pair.round_trip) continue;
+    if (!beats_floor(pair.round_trip, floor, kNoFloorTolerance)) continue;
     return fail(
         "the floor between {} and {} would be {} each way, but their round trip takes only {}; "
         "check the floor or the coordinates",

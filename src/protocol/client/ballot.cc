@@ -125,7 +125,7 @@ void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received
   const Duration floor = trust_.floor(edition(voter.seat.site).floor);
   const Duration flight = rates.real_per_tick.most(received - voter.sent) -
                           rates.real_per_tick.least(Duration{reply.queued_ns});
-  if (flight + kReadMargin >= 2 * floor) receipt.floor = floor;
+  if (!beats_floor(flight, floor, kReadFloorTolerance)) receipt.floor = floor;
   Vote vote{.seat = voter.seat, .blank = true};
   for (const Scope scope : kScopes) {
     const auto& [id, answer, parts] = reply.times[scope];
@@ -206,20 +206,20 @@ std::optional<Agreed> Ballot::result(SiteId site) const {
   auto cast = votes(site);
   const auto count = std::ranges::distance(cast);
   if (std::cmp_less(count, edition(site).sources_needed)) return std::nullopt;
-  if (count == 1) return Agreed{cast.front().news};
   News second;
   for (const Scope scope : kScopes) {
     std::array<Estimate, 2 * kListedServers> times;  // those listed, and those that stayed
     size_t filled = 0;
+    LocalTime last = LocalTime::min();
     for (const Vote& vote : cast) {
       const auto& [time, prompt, parts] = vote.news[scope];
       if (!time) continue;
       if (filled == 0 || prompt < second[scope].prompt) second[scope] = {{}, prompt, parts};
       times.at(filled++) = *time;
+      last = std::max(last, time->as_of);
     }
-    if (const std::span all{times.data(), filled}; filled >= 2)
-      second[scope].time =
-          outvoted(all, std::ranges::max(all, {}, &Estimate::as_of).as_of, trust_.rates());
+    second[scope].time =
+        borne_out({times.data(), filled}, count == 1 ? 1 : 2, last, trust_.rates());
   }
   return Agreed{second};
 }

@@ -125,13 +125,13 @@ bool Trust::disproves(const ListedFloor& listed, const HostReply& reply, LocalTi
       std::ranges::find(floors_, listed.site, [](const Floor& one) { return one.listed.site; });
   if (found == floors_.end()) found = floors_.insert(found, {listed});
   if (!found->trial.disproved()) found->listed = listed;
-  const Duration short_by = 2 * listed.floor - rates_.real_per_tick.most(heard - sent);
-  const bool beaten = short_by > kReadMargin;
+  const Duration short_by =
+      short_of_floor(rates_.real_per_tick.most(heard - sent), listed.floor, kReadFloorTolerance);
   const auto& [oscillator, replied] = reply.replied;
   if (!plausible(replied)) return false;
   found->trial.add(reply.server, {oscillator, {sent, replied}, {replied, heard}}, listed.floor,
-                   beaten ? short_by : 0ns, rates_);
-  const bool first = beaten && floor(listed.floor) > 0ns;
+                   short_by, rates_);
+  const bool first = short_by > 0ns && floor(listed.floor) > 0ns;
   revision_ += first ? 1 : 0;
   remember_floors();
   return first;

@@ -88,8 +88,9 @@ void FloorTrial::weigh(Witness& witness, const Link& exchange, Duration floor, c
   if (!witness.since) witness.since = exchange;
   witness.since->absorb(exchange, rates);
   // Jitter seldom spares both ways of one exchange, but soon spares each way of some.
-  if (const Duration short_by = 2 * floor - witness.since->round_trip(rates);
-      short_by > kReadMargin) {
+  if (const Duration short_by =
+          short_of_floor(witness.since->round_trip(rates), floor, kReadFloorTolerance);
+      short_by > 0ns) {
     witness.since = exchange;
     weigh_beat(witness, exchange, short_by, rates);
     return;

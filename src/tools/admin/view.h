@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/time/floor.h"
 #include "protocol/cluster/roster.h"
 #include "protocol/cluster/status.h"
 #include "tools/admin/width.h"
@@ -85,7 +86,7 @@ struct SitePair {
   Duration round_trip{};
   Duration floor{};
 
-  bool floor_is_beaten() const { return round_trip < 2 * floor; }
+  bool floor_is_beaten() const { return beats_floor(round_trip, floor, kNoFloorTolerance); }
   // Two sites share what the floors leave unknown, so one of them is at least this wide.
   Duration least_half_width() const { return std::max(round_trip - 2 * floor, 0ns) / 4; }
 };
