@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "common/base/vectors.h"
-#include "common/time/wall_steps.h"
 #include "common/wire/codec.h"
 
 namespace sc {
@@ -67,11 +66,6 @@ void Responder::set_keys(ServerKeys keys) { keys_ = std::move(keys); }
   return decoder.ok() && packet.size() >= asked.request.least_size();
 }
 
-// The counter may have stood still, and the control thread has yet to find out.
-bool Responder::in_doubt(const Service& service) const {
-  return service.wall_steps && lost_time(*service.wall_steps, wall_steps_) > 0ns;
-}
-
 // The control thread needs every step, and only a sign now and then that there are hosts at all.
 bool Responder::is_news(WallClock wall_clock, LocalTime received) {
   if (wall_clock != WallClock::steady) return wall_clock == WallClock::stepped;
@@ -80,38 +74,12 @@ bool Responder::is_news(WallClock wall_clock, LocalTime received) {
   return true;
 }
 
-// Both take far longer to make than a reply does.
+// It takes far longer to make than a reply does.
 void Responder::follow(const Service& service) {
-  if (service.roster != atlas_.roster() || service.anchors != atlas_.anchors()) {
-    atlas_ = Atlas(service.roster, service.anchors);
-    anchor_ = std::ranges::count(service.anchors, service.server) > 0;
-    anchors_digest_ = atlas_.anchors_digest(service.site);
-  }
-  if (service.era != era_) {
-    era_ = service.era;
-    rates_ = era_.rates();
-  }
-}
-
-void Responder::tell_time(const Service& service, LocalTime received, const Instant& now,
-                          HostReply& reply) const {
-  reply.offer = service.member ? Offer::no_time : Offer::not_member;
-  const bool same_oscillator = service.oscillator == now.oscillator;
-  if (!service.member || !service.times.cluster().estimate || service.era.id == 0 ||
-      !same_oscillator || in_doubt(service))
-    return;
-  reply.offer = Offer::time;
-  reply.era = service.era;
-  reply.utc = service.utc;
-  for (const Scope scope : kScopes) {
-    const ScopeTime& time = service.times[scope];
-    if (!time.estimate) continue;
-    WidthParts parts = time.parts;
-    (anchor_ ? parts.frame_age : parts.poll_age) +=
-        time.estimate->at(now.ticks, rates_).half_width() - parts.total();
-    reply.times[scope] = {time.id, answer(*time.estimate, received, now.ticks, rates_),
-                          PackedParts::of(parts)};
-  }
+  if (service.roster == atlas_.roster() && service.anchors == atlas_.anchors()) return;
+  atlas_ = Atlas(service.roster, service.anchors);
+  anchor_ = std::ranges::count(service.anchors, service.server) > 0;
+  anchors_digest_ = atlas_.anchors_digest(service.site);
 }
 
 HostReply Responder::reply_at(LocalTime received, const Instant& now, const Service& service) {
@@ -127,7 +95,7 @@ HostReply Responder::reply_at(LocalTime received, const Instant& now, const Serv
                   .queued_ns = static_cast<int32_t>(
                       std::clamp<Duration>(now.ticks - received, 0s, kLongestQueue).count()),
                   .aim_ns = packed_aim(pacer_.aim())};
-  tell_time(service, received, now, reply);
+  teller_.tell(service, anchor_, received, now, reply);
   told_era_ = reply.era.id;
   told_time_ = reply.times.cluster().answer.earliest_at_reply;
   return reply;

@@ -8,6 +8,7 @@
 
 #include "protocol/responder/atlas.h"
 #include "protocol/responder/pacer.h"
+#include "protocol/responder/teller.h"
 #include "protocol/sync/messages.h"
 #include "protocol/sync/service.h"
 
@@ -50,7 +51,7 @@ class Responder {
   std::optional<Sighting> sighting_in(ByteView request) const;
 
   // Before each batch of requests: the sum of the wall clock's steps against the counter.
-  void set_wall_steps(Duration sum) { wall_steps_ = sum; }
+  void set_wall_steps(Duration sum) { teller_.set_wall_steps(sum); }
 
   // This thread worked for the share `busy` (0 to 1) of the last `over`. While that is high, or
   // hosts report queues, replies tell hosts to move to another server, or else to slow down.
@@ -69,23 +70,18 @@ class Responder {
 
   bool open(ByteView packet, Asked& asked) const;
   std::optional<Sighting> sighting_of(const Asked& asked) const;
-  bool in_doubt(const Service& service) const;
   bool is_news(WallClock wall_clock, LocalTime received);
   void follow(const Service& service);
   HostReply reply_at(LocalTime received, const Instant& now, const Service& service);
-  void tell_time(const Service& service, LocalTime received, const Instant& now,
-                 HostReply& reply) const;
 
   ServerKeys keys_;
   Atlas atlas_;
   uint32_t anchors_digest_ = 0;
   bool anchor_ = false;
-  Era era_;
-  Rates rates_;
+  Teller teller_;
   uint64_t told_era_ = 0;  // in the last reply; 0: it gave no time
   ClusterTime told_time_;
   Pacer pacer_;
-  Duration wall_steps_{};
   LocalTime told_of_hosts_;
   ResponderCounts counts_;
 };
