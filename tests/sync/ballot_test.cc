@@ -12,7 +12,7 @@ constexpr SiteId kAway = 2;
 constexpr ServerId kServersPerSite = 4;
 
 // Server 0 of each site is the one that may lie.
-Seat seat_of(SiteId site, ServerId nth) { return {site, 10 * site + nth}; }
+VoterId voter_of(SiteId site, ServerId nth) { return {site, 10 * site + nth}; }
 
 // Replies are made by hand, and the host's counter keeps the true time.
 class Ballots : public testing::Test {
@@ -25,10 +25,10 @@ class Ballots : public testing::Test {
     list(kAway);
   }
 
-  HostReply reply_of(Seat seat, uint64_t nonce) {
-    const ClusterTime told = truth() + (seat == seat_of(seat.site, 0) ? lie : 0ns);
+  HostReply reply_of(VoterId who, uint64_t nonce) {
+    const ClusterTime told = truth() + (who == voter_of(who.site, 0) ? lie : 0ns);
     HostReply reply{.nonce = nonce,
-                    .server = seat.server,
+                    .server = who.server,
                     .roster_version = version,
                     .changes = changes,
                     .offer = Offer::time,
@@ -38,10 +38,10 @@ class Ballots : public testing::Test {
   }
 
   HostReply listing(SiteId site) {
-    HostReply reply = reply_of(seat_of(site, 1), 1);
+    HostReply reply = reply_of(voter_of(site, 1), 1);
     reply.directory = {.site = site, .site_servers = kServersPerSite, .unmasked = unmasked};
     for (ServerId nth = 0; nth < listed; ++nth)
-      reply.directory->servers.push_back({seat_of(site, nth).server});
+      reply.directory->servers.push_back({voter_of(site, nth).server});
     return reply;
   }
 
@@ -51,12 +51,12 @@ class Ballots : public testing::Test {
   }
 
   // The reply, which is still on its way.
-  HostReply ask(Seat seat) { return reply_of(seat, ballot.ask(seat, now, random())); }
+  HostReply ask(VoterId who) { return reply_of(who, ballot.ask(who, now, random())); }
   std::optional<Ballot::Receipt> deliver(HostReply reply, bool inquired = false) {
     now += 20us;
     return ballot.receive(reply, now, inquired, {}, [] { return std::nullopt; });
   }
-  void vote(SiteId site, ServerId nth) { deliver(ask(seat_of(site, nth))); }
+  void vote(SiteId site, ServerId nth) { deliver(ask(voter_of(site, nth))); }
 
   ClusterTime truth() const { return kNoon + now.time_since_epoch(); }
   bool is_right(const Agreed& agreed) const {
@@ -96,8 +96,8 @@ TEST_F(Ballots, OneIsEnoughInAnUnmaskedSiteUntilALaterRoster) {
 }
 
 TEST_F(Ballots, OnlyTheRequestInFlightIsAnswered) {
-  const HostReply voided = ask(seat_of(kHome, 1));
-  const HostReply reply = ask(seat_of(kHome, 1));
+  const HostReply voided = ask(voter_of(kHome, 1));
+  const HostReply reply = ask(voter_of(kHome, 1));
   EXPECT_FALSE(deliver(voided));
   EXPECT_FALSE(deliver(voided, /*inquired=*/true).value().usable);
   EXPECT_TRUE(deliver(reply).value().usable);
@@ -105,7 +105,7 @@ TEST_F(Ballots, OnlyTheRequestInFlightIsAnswered) {
 }
 
 TEST_F(Ballots, AServerThatALaterRosterOmitsHasNoVote) {
-  const Seat last = seat_of(kHome, kServersPerSite - 1);
+  const VoterId last = voter_of(kHome, kServersPerSite - 1);
   --listed;
   list(kHome, std::vector{last.server});
   EXPECT_TRUE(deliver(ask(last))) << "a directory need not list them all";
@@ -127,7 +127,7 @@ TEST_F(Ballots, ANewEraOrASavedChangeDiscardsTheVotes) {
 
 TEST_F(Ballots, AJumpVoidsVotesAndRequests) {
   vote(kHome, 1);
-  const HostReply under_way = ask(seat_of(kHome, 2));
+  const HostReply under_way = ask(voter_of(kHome, 2));
   ballot.discard_all();
   EXPECT_FALSE(deliver(under_way));
   vote(kHome, 3);
@@ -140,7 +140,7 @@ TEST_F(Ballots, ARemoteReadsVotesOutlastRoundsButNotTheRead) {
   ballot.close_round(kHome);
   vote(kHome, 2);
   EXPECT_TRUE(ballot.result(kHome));
-  const HostReply under_way = ask(seat_of(kHome, 3));
+  const HostReply under_way = ask(voter_of(kHome, 3));
   ballot.begin_read(Scope::cluster);
   deliver(under_way);
   vote(kHome, 0);
@@ -154,33 +154,33 @@ TEST_F(Ballots, NoChoiceOfTheCallersMakesAWrongResult) {
   int results = 0;
   for (int step = 0; step < 200'000; ++step) {
     const SiteId site = kHome + random() % 3;
-    const Seat seat = seat_of(site, random() % kServersPerSite);
-    const Seat foreign{kHome, seat.server};
+    const VoterId who = voter_of(site, random() % kServersPerSite);
+    const VoterId foreign{kHome, who.server};
     lie = step / 1000 % 2 == 0 ? 3ms : -3ms;
     switch (random() % 12) {
       case 0:
-        list(site, std::vector{seat.server, seat_of(kAway, 0).server});
+        list(site, std::vector{who.server, voter_of(kAway, 0).server});
         break;
       case 1:
         ballot.close_round(site);
         break;
       case 2:
-        deliver(reply_of(seat, ballot.ask(foreign, now, random())));
+        deliver(reply_of(who, ballot.ask(foreign, now, random())));
         break;
       case 3:
-        deliver(reply_of(seat, ballot.ask(seat_of(site, 1), now, random())));
+        deliver(reply_of(who, ballot.ask(voter_of(site, 1), now, random())));
         break;
       case 4:
-        sent.push_back(ask(seat));
+        sent.push_back(ask(who));
         break;
       case 5:
         deliver(sent[random() % sent.size()], random() % 2 == 0);
         break;
       default:
-        deliver(ask(seat));
+        deliver(ask(who));
     }
     const Estimate held{now, Span{truth(), truth()}.padded(10ms)};
-    ASSERT_TRUE(is_right(ballot.second(seat, Scope::cluster, held))) << step;
+    ASSERT_TRUE(is_right(ballot.second(who, Scope::cluster, held))) << step;
     const Estimate narrow{now, Span{truth(), truth()}.padded(1ms)};
     for (const auto& result : {ballot.result(site), ballot.break_tie(site, {{narrow}})}) {
       results += result ? 1 : 0;

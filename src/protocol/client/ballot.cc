@@ -38,14 +38,14 @@ Edition Edition::of(const HostReply& reply, const Directory& directory) {
           directory.site_servers, directory.sources_needed(), directory.floor};
 }
 
-uint64_t Ballot::ask(Seat seat, LocalTime now, uint64_t random) {
-  if (Voter* voter = find_in(voters_, seat, &Voter::seat)) *voter = {seat, random | 1, now, true};
+uint64_t Ballot::ask(VoterId who, LocalTime now, uint64_t random) {
+  if (Voter* voter = find_in(voters_, who, &Voter::who)) *voter = {who, random | 1, now, true};
   return random | 1;
 }
 
-std::optional<Seat> Ballot::awaiting(uint64_t nonce) const {
+std::optional<VoterId> Ballot::awaiting(uint64_t nonce) const {
   const Voter* voter = nonce == 0 ? nullptr : find_in(voters_, nonce, &Voter::nonce);
-  return voter != nullptr ? std::optional{voter->seat} : std::nullopt;
+  return voter != nullptr ? std::optional{voter->who} : std::nullopt;
 }
 
 void Ballot::on_departure(uint64_t nonce, LocalTime sent) {
@@ -56,7 +56,7 @@ void Ballot::on_departure(uint64_t nonce, LocalTime sent) {
 std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime received, bool inquired,
                                                std::span<const Address> seeds,
                                                const std::function<Staying()>& choose) {
-  const std::optional<Seat> asked = awaiting(reply.nonce);
+  const std::optional<VoterId> asked = awaiting(reply.nonce);
   if (!asked && !inquired && !trust_.take_inquiry(reply.nonce)) return std::nullopt;
   const auto before = std::pair{trust_.revision(), scopes_};
   Receipt receipt{.verdict = trust_.admit(reply, asked ? asked->server : 0, received)};
@@ -78,8 +78,8 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   }
   Voter* voter = asked ? find_in(voters_, reply.nonce, &Voter::nonce) : nullptr;
   // A server of a nearer site may have taken over the address.
-  if (voter != nullptr && reply.server == voter->seat.server) {
-    const Edition& its = edition(voter->seat.site);
+  if (voter != nullptr && reply.server == voter->who.server) {
+    const Edition& its = edition(voter->who.site);
     receipt.floor_disproved =
         trust_.disproves({its.site, its.floor, its.roster_version}, reply, voter->sent, received);
   }
@@ -88,8 +88,8 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   if (receipt.revised) discard_votes();
   if (voter == nullptr) return receipt;
   voter->nonce = 0;
-  std::erase_if(votes_, [&](const Vote& vote) { return vote.seat == voter->seat; });
-  receipt.seat = voter->seat;
+  std::erase_if(votes_, [&](const Vote& vote) { return vote.who == voter->who; });
+  receipt.who = voter->who;
   receipt.usable = receipt.verdict == Verdict::used && trust_.ready();
   if (receipt.usable) cast(*voter, reply, received, receipt);
   return receipt;
@@ -100,14 +100,14 @@ void Ballot::adopt(const HostReply& reply, const Directory& directory,
   Edition& own = directory.site == site_ ? home_ : away_;
   const Edition old = std::exchange(own, Edition::of(reply, directory));
   // A directory may list only some of a site, but one of another roster vouches for no more.
-  unseat([&](Seat seat) {
+  dismiss([&](VoterId who) {
     const bool member = old.roster_version == own.roster_version ||
-                        std::ranges::count(directory.servers, seat.server, &ListedServer::id) > 0;
-    return seat.site == old.site && !(seat.site == own.site && member && has(staying, seat.server));
+                        std::ranges::count(directory.servers, who.server, &ListedServer::id) > 0;
+    return who.site == old.site && !(who.site == own.site && member && has(staying, who.server));
   });
   for (const ListedServer& server : directory.servers) {
-    const Seat seat{own.site, server.id};
-    if (find_in(voters_, seat, &Voter::seat) == nullptr) voters_.push_back({seat});
+    const VoterId who{own.site, server.id};
+    if (find_in(voters_, who, &Voter::who) == nullptr) voters_.push_back({who});
   }
   // Another site may have an older roster than the host's own, which wouldn't be asked for again.
   if (reply.roster_version < home_.roster_version) return;
@@ -122,11 +122,11 @@ void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received
   if (!reading_ && received < voter.sent) return;
   // A wait in the server's queue can hide from Trust that the packets beat the floor. Only that
   // server vouches for the wait, so the floor is left out of this exchange alone.
-  const Duration floor = trust_.floor(edition(voter.seat.site).floor);
+  const Duration floor = trust_.floor(edition(voter.who.site).floor);
   const Duration flight = rates.real_per_tick.most(received - voter.sent) -
                           rates.real_per_tick.least(Duration{reply.queued_ns});
   if (!beats_floor(flight, floor, kReadFloorTolerance)) receipt.floor = floor;
-  Vote vote{.seat = voter.seat, .blank = true};
+  Vote vote{.who = voter.who, .blank = true};
   for (const Scope scope : kScopes) {
     const auto& [id, answer, parts] = reply.times[scope];
     // A reply to an earlier read may have left before this one began.
@@ -142,8 +142,8 @@ void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received
   votes_.push_back(vote);
 }
 
-const News& Ballot::allow_for_lateness(Seat seat, Duration padding, Duration slack) {
-  Vote* vote = find_in(votes_, seat, &Vote::seat);
+const News& Ballot::allow_for_lateness(VoterId who, Duration padding, Duration slack) {
+  Vote* vote = find_in(votes_, who, &Vote::who);
   check(vote != nullptr && padding >= 0ns, "only a vote can be widened");
   for (auto& [time, prompt, parts] : vote->news.all) {
     if (!time) continue;
@@ -154,8 +154,8 @@ const News& Ballot::allow_for_lateness(Seat seat, Duration padding, Duration sla
 }
 
 void Ballot::close_round(SiteId site) {
-  for (Voter& voter : voters_) voter.asked &= voter.seat.site != site;
-  for (Vote& vote : votes_) vote.of_this_round &= vote.seat.site != site;
+  for (Voter& voter : voters_) voter.asked &= voter.who.site != site;
+  for (Vote& vote : votes_) vote.of_this_round &= vote.who.site != site;
   if (!reading_) std::erase_if(votes_, std::not_fn(&Vote::of_this_round));
 }
 
@@ -163,13 +163,13 @@ void Ballot::void_late_requests() {
   for (Voter& voter : voters_) voter.nonce = voter.asked ? voter.nonce : 0;
 }
 
-void Ballot::unseat(const auto& goes) {
-  std::erase_if(voters_, [&](const Voter& voter) { return goes(voter.seat); });
-  std::erase_if(votes_, [&](const Vote& vote) { return goes(vote.seat); });
+void Ballot::dismiss(const auto& goes) {
+  std::erase_if(voters_, [&](const Voter& voter) { return goes(voter.who); });
+  std::erase_if(votes_, [&](const Vote& vote) { return goes(vote.who); });
 }
 
 void Ballot::leave_away() {
-  unseat([this](Seat seat) { return seat.site != site_; });
+  dismiss([this](VoterId who) { return who.site != site_; });
   away_ = {};
 }
 
@@ -197,8 +197,8 @@ Span Ballot::read(const Agreed& result) const {
   return delayed({earliest, latest}, trust_.rates()).padded(kReadMargin);
 }
 
-const Ballot::Vote* Ballot::vote(Seat seat) const {
-  const Vote* found = find_in(votes_, seat, &Vote::seat);
+const Ballot::Vote* Ballot::vote(VoterId who) const {
+  const Vote* found = find_in(votes_, who, &Vote::who);
   return found != nullptr && found->of_this_round ? found : nullptr;
 }
 
@@ -224,15 +224,15 @@ std::optional<Agreed> Ballot::result(SiteId site) const {
   return Agreed{second};
 }
 
-bool Ballot::seconded(Seat seat, const Agreed& result) const {
-  const Vote* own = vote(seat);
+bool Ballot::seconded(VoterId who, const Agreed& result) const {
+  const Vote* own = vote(who);
   const auto agrees = [&](const News& news) {
     return std::ranges::none_of(kScopes, [&](Scope scope) {
       return apart(own->news[scope].time, news[scope].time, trust_.rates());
     });
   };
   return own != nullptr && agrees(result.news()) &&
-         std::ranges::any_of(votes(seat.site), [&](const Vote& other) {
+         std::ranges::any_of(votes(who.site), [&](const Vote& other) {
            return &other != own && agrees(other.news);
          });
 }
@@ -254,12 +254,12 @@ void Ballot::use(SiteId site) {
   if (std::exchange(in_use_, site) != site) edges_ = {};
 }
 
-Agreed Ballot::second(Seat seat, Scope scope, const Estimate& held) {
-  use(seat.site);
+Agreed Ballot::second(VoterId who, Scope scope, const Estimate& held) {
+  use(who.site);
   News news;
-  if (const Vote* own = vote(seat)) news[scope] = own->news[scope];
+  if (const Vote* own = vote(who)) news[scope] = own->news[scope];
   if (auto& time = news[scope].time)
-    time = edges_[scope].add(seat.server, *time, held, trust_.rates());
+    time = edges_[scope].add(who.server, *time, held, trust_.rates());
   return Agreed{news};
 }
 

@@ -59,22 +59,22 @@ struct Edition {
   }
 };
 
-struct Seat {
+struct VoterId {
   SiteId site = 0;
   ServerId server = 0;
-  bool operator==(const Seat&) const = default;
+  bool operator==(const VoterId&) const = default;
 };
 
 class Ballot {
  public:
   struct Vote {
-    Seat seat;
+    VoterId who;
     News news;
     bool blank = false;  // it is of no use to the present remote read
     bool of_this_round = true;
   };
   struct Receipt {
-    std::optional<Seat> seat;       // none if the reply is to an inquiry, or its server has gone
+    std::optional<VoterId> who;     // none if the reply is to an inquiry, or its server has gone
     Verdict verdict{};              // Trust's
     bool usable = false;            // it has voted, unless no sound clocks could have given it
     bool revised = false;           // earlier votes were discarded
@@ -96,8 +96,8 @@ class Ballot {
   const PerScope<ScopeId>& scopes() const { return scopes_; }
 
   // Returns the request's nonce. It voids any earlier request to that server.
-  uint64_t ask(Seat seat, LocalTime now, uint64_t random);
-  std::optional<Seat> awaiting(uint64_t nonce) const;
+  uint64_t ask(VoterId who, LocalTime now, uint64_t random);
+  std::optional<VoterId> awaiting(uint64_t nonce) const;
   void on_departure(uint64_t nonce, LocalTime sent);
   // Takes an authentic reply. Nothing if it is late, a duplicate or a replay. `inquired`: it has
   // the nonce of one of the caller's own inquiries, and so may give a directory, but no vote.
@@ -105,7 +105,7 @@ class Ballot {
                                  std::span<const Address> seeds,
                                  const std::function<Staying()>& choose);
   // Raises a vote's upper edges by `padding`. Late packets may explain `slack` of its half-widths.
-  const News& allow_for_lateness(Seat seat, Duration padding, Duration slack);
+  const News& allow_for_lateness(VoterId who, Duration padding, Duration slack);
 
   // An agent's votes end with their round. Requests stay open, so a slow reply counts in the next.
   void close_round(SiteId site);
@@ -120,15 +120,15 @@ class Ballot {
   Span read(const Agreed& result) const;
 
   // The server's vote in this round, or null.
-  const Vote* vote(Seat seat) const;
+  const Vote* vote(VoterId who) const;
   auto votes(SiteId site) const {
     return votes_ | std::views::filter(
-                        [site](const Vote& vote) { return vote.seat.site == site && !vote.blank; });
+                        [site](const Vote& vote) { return vote.who.site == site && !vote.blank; });
   }
   // Nothing with too few votes. It has a time in each scope that enough of them have.
   std::optional<Agreed> result(SiteId site) const;
   // Whether the server agrees with another, and with the result.
-  bool seconded(Seat seat, const Agreed& result) const;
+  bool seconded(VoterId who, const Agreed& result) const;
   bool fits(const News& news, const HeldSpans& held) const;
   // Of just two votes, one that misses the host's own spans is the liar's. This is the other.
   std::optional<Agreed> break_tie(SiteId site, const HeldSpans& held) const;
@@ -136,7 +136,7 @@ class Ballot {
   // Best edges wait for a second server beyond their round, in the one site that is in use.
   void use(SiteId site);
   // `held`, narrowed by what the server's vote proves together with those edges.
-  Agreed second(Seat seat, Scope scope, const Estimate& held);
+  Agreed second(VoterId who, Scope scope, const Estimate& held);
   // The cluster's span, were a second to bear them out. It proves nothing.
   std::optional<Estimate> best_edges(const std::optional<Estimate>& held, LocalTime now) const;
   void forget_edges(Scope scope) { edges_[scope] = {}; }
@@ -144,7 +144,7 @@ class Ballot {
 
  private:
   struct Voter {
-    Seat seat;
+    VoterId who;
     uint64_t nonce = 0;  // of the request in flight; 0: there is none
     LocalTime sent;
     bool asked = false;  // in this round, and in the present remote read
@@ -153,7 +153,7 @@ class Ballot {
   const Edition& edition(SiteId site) const { return site == site_ ? home_ : away_; }
   void adopt(const HostReply& reply, const Directory& directory,
              const std::vector<ServerId>& staying);
-  void unseat(const auto& goes);
+  void dismiss(const auto& goes);
   void discard_votes();
   void cast(const Voter& voter, const HostReply& reply, LocalTime received, Receipt& receipt);
 

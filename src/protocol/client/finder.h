@@ -56,7 +56,7 @@ class Finder {
   void on_departure(uint64_t nonce, LocalTime sent);
 
   struct Heard : Ballot::Receipt {
-    Source* source = nullptr;           // in the seat, if there is one
+    Source* source = nullptr;           // that voter, if there is one
     Pool* pool = nullptr;               // the source's
     bool rebooted = false;              // the source has a new oscillator
     bool restart = false;               // there is news that a new round should act on at once
@@ -93,8 +93,8 @@ class Finder {
 
   using Staying = Ballot::Staying;
 
-  Pool& pool_of(Seat seat) { return seat.site == site_ ? home_ : away_; }
-  Source* source_in(std::optional<Seat> seat);
+  Pool& pool_of(VoterId who) { return who.site == site_ ? home_ : away_; }
+  Source* source_of(std::optional<VoterId> who);
   std::vector<Address> known_addresses() const;
   void keep_if_all_are_gone(std::vector<Address> known);
   bool out_of_region() const;
@@ -102,7 +102,7 @@ class Finder {
   bool has_moved(const HostReply& reply, const Directory& directory) const;
   Staying take_directory(const HostReply& reply, const Directory& directory, LocalTime received,
                          Heard& heard);
-  void note_editions(const HostReply& reply, std::optional<Seat> asked);
+  void note_editions(const HostReply& reply, std::optional<VoterId> asked);
   std::optional<Address> note_need(const HostReply& reply);
   bool is_racing(uint64_t nonce) const;
   Duration handicap(const HostReply& reply, const Directory& directory) const;

@@ -38,8 +38,8 @@ struct Source {
   bool pending = false;  // asked, and it has yet to reply
   bool shifted = false;  // its counter has moved against the host's
 
-  Seat seat() const { return {site, server.id}; }
-  bool voted(const Ballot& ballot) const { return ballot.vote(seat()) != nullptr; }
+  VoterId voter_id() const { return {site, server.id}; }
+  bool voted(const Ballot& ballot) const { return ballot.vote(voter_id()) != nullptr; }
   // Voted in this round, and was not outvoted.
   bool good(const Ballot& ballot) const { return verdict != Verdict::disagrees && voted(ballot); }
   // One silence may be a lost packet.
