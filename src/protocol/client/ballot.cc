@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "common/base/prefetch.h"
 #include "common/base/vectors.h"
 #include "common/time/delay.h"
 
@@ -105,6 +106,7 @@ void Ballot::adopt(const HostReply& reply, const Directory& directory,
                         std::ranges::count(directory.servers, who.server, &ListedServer::id) > 0;
     return who.site == old.site && !(who.site == own.site && member && has(staying, who.server));
   });
+  voters_.reserve(directory.servers.size());
   for (const ListedServer& server : directory.servers) {
     const VoterId who{own.site, server.id};
     if (find_in(voters_, who, &Voter::who) == nullptr) voters_.push_back({who});
@@ -139,6 +141,7 @@ void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received
     vote.news[scope] = {time, time.span.half_width(), parts};
     vote.blank = false;
   }
+  votes_.reserve(votes_.size() + 1);  // no more, since one process may hold a million agents
   votes_.push_back(vote);
 }
 
@@ -195,11 +198,6 @@ Span Ballot::read(const Agreed& result) const {
   const Span span = result.news()[reading_.value()].time.value().span;
   const auto [earliest, latest] = std::minmax(span.earliest, span.latest);
   return delayed({earliest, latest}, trust_.rates()).padded(kReadMargin);
-}
-
-const Ballot::Vote* Ballot::vote(VoterId who) const {
-  const Vote* found = find_in(votes_, who, &Vote::who);
-  return found != nullptr && found->of_this_round ? found : nullptr;
 }
 
 std::optional<Agreed> Ballot::result(SiteId site) const {
@@ -271,6 +269,11 @@ std::optional<Estimate> Ballot::best_edges(const std::optional<Estimate>& held,
 
 void Ballot::forget_edges_of(ServerId server) {
   for (BestEdges& edges : edges_.all) edges.forget(server);
+}
+
+void Ballot::prefetch() const {
+  sc::prefetch(voters_.data(), voters_.size());
+  sc::prefetch(votes_.data(), votes_.capacity());
 }
 
 }  // namespace sc

@@ -120,7 +120,12 @@ class Ballot {
   Span read(const Agreed& result) const;
 
   // The server's vote in this round, or null.
-  const Vote* vote(VoterId who) const;
+  const Vote* vote(VoterId who) const {
+    for (const Vote& one : votes_) {
+      if (one.who == who && one.of_this_round) return &one;
+    }
+    return nullptr;
+  }
   auto votes(SiteId site) const {
     return votes_ | std::views::filter(
                         [site](const Vote& vote) { return vote.who.site == site && !vote.blank; });
@@ -141,6 +146,8 @@ class Ballot {
   std::optional<Estimate> best_edges(const std::optional<Estimate>& held, LocalTime now) const;
   void forget_edges(Scope scope) { edges_[scope] = {}; }
   void forget_edges_of(ServerId server);
+
+  void prefetch() const;
 
  private:
   struct Voter {
