@@ -25,7 +25,9 @@ void count_if_else_reset(uint32_t& count, bool holds) {
   count = holds ? std::min(count + 1, 1U << 30) : 0;
 }
 
-bool works(const Source& source) { return !source.failed() && source.usual_trip > 0ns; }
+constexpr auto works = [](const Source& source) {
+  return !source.failed() && source.usual_trip > 0ns;
+};
 
 // One stalled packet must not cost a server its place. Two in a row count in full.
 void note_trip(Source& source, Duration trip) {
@@ -273,35 +275,41 @@ bool Pool::close_round(Duration own, Duration limit, LocalTime now, const Ballot
   return true;
 }
 
-// The best that have given time, as many as a span needs; or fewer.
-auto Pool::best() const {
-  return sources() | std::views::filter(works) | std::views::take(needed());
+// Visits the best that have given time, as many as a span needs, or fewer. Returns how many.
+size_t Pool::visit_best(auto visit) const {
+  size_t count = 0;
+  for (const Source& source : sources_) {
+    if (!works(source)) continue;
+    visit(source);
+    if (++count == needed()) break;
+  }
+  return count;
 }
 
 bool Pool::steered() const {
-  return std::cmp_equal(std::ranges::count_if(best(), &Source::steered), needed());
+  bool all = true;
+  return visit_best([&](const Source& source) { all &= source.steered; }) == needed() && all;
 }
 
 Duration Pool::half_width() const {
-  size_t count = 0;
-  for (const Source& source : best()) {
-    if (++count == needed()) return cost(source);
-  }
-  return kFailed;
+  const Source* last = nullptr;
+  return visit_best([&](const Source& source) { last = &source; }) == needed() ? cost(*last)
+                                                                               : kFailed;
 }
 
 Duration Pool::pin_width() const {
   Duration least = kLargestDuration / 2;
-  for (const Source& source : best()) least = std::min(least, source.pin_width);
+  visit_best([&](const Source& source) { least = std::min(least, source.pin_width); });
   return least + passing_;
 }
 
 // One busy server is left, not obeyed.
 Duration Pool::pace() const {
-  std::optional<Duration> least;
-  for (const Source& source : best())
-    least = std::min<Duration>(least.value_or(kSlowestPace), source.pace_us * 1us);
-  if (least || empty()) return least.value_or(0ns);
+  Duration least = empty() ? 0ns : kSlowestPace;
+  const auto lower = [&](const Source& source) {
+    least = std::min<Duration>(least, source.pace_us * 1us);
+  };
+  if (visit_best(lower) > 0 || empty()) return least;
   return std::min<Duration>(
       std::ranges::max(sources_ | std::views::transform(&Source::pace_us)) * 1us, kSlowestPace);
 }
@@ -313,8 +321,8 @@ size_t Pool::paced(LocalTime since) const {
 }
 
 Duration Pool::usual_trip() const {
-  auto sources = best();
-  return sources.begin() == sources.end() ? 0ns : (*sources.begin()).usual_trip;
+  const auto best = std::ranges::find_if(sources_, works);
+  return best == sources_.end() ? 0ns : best->usual_trip;
 }
 
 Duration Pool::luck() const { return std::min(path_.usual_lateness(), usual_trip() / 2); }
