@@ -129,6 +129,8 @@ class Leeway {
     std::map<size_t, Duration> steps;   // that nobody could test, by strike
     std::map<size_t, Duration> unseen;  // steps and freezes beside a cut, which may hide them
     double apart = 0;                   // ppm by which survivors of a lost majority part
+    bool only_restarts = true;          // of processes, on machines that kept running
+    bool vouched = false;               // a `--down-for` reaches back to the first of those
   } trouble_;
 };
 

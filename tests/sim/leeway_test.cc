@@ -202,6 +202,19 @@ TEST_F(Leeways, ARestartOfMostServersLeavesTheDrift) {
   EXPECT_NEAR(extra_ms(kHostOfA), 63 * 0.35, 0.01);
 }
 
+TEST_F(Leeways, AWordThatCoversARestartLeavesNothing) {
+  const auto after_a_word = [&](Duration down_for) {
+    run(1000s);
+    suffer({.action = Action::kill, .lasts = 60s}, {0, 3, 4, 6, 7}, 60s);
+    run(5s);
+    suffer({.action = Action::recover, .down_for = down_for}, {}, 0s);
+    run(3s);
+    return extra_ms(kHostOfA);
+  };
+  EXPECT_EQ(after_a_word(65s), 0);
+  EXPECT_GT(after_a_word(10s), 20);
+}
+
 TEST_F(Leeways, LostClocksLeaveTheirSiteTheDriftAndTheOffsetWhichFade) {
   suffer(reboot, {0, 1}, 7s);
   run(3s);
