@@ -42,11 +42,7 @@ void Election::on(const Heartbeat& heartbeat, const Sender& sender) {
   const bool futile = campaign_ && context_->store.seated() && !context_->store.head().untried() &&
                       heartbeat.head.membership != context_->store.head().membership;
   if (!futile) catch_up_.offer(heartbeat.head, sender);
-  // A server that has rebooted takes over the others' count of the time without frames.
-  if (context_->store.head().position == heartbeat.head.position) {
-    context_->store.count_frameless(heartbeat.frameless);
-    seek_proof(heartbeat);
-  }
+  if (context_->store.head().position == heartbeat.head.position) seek_proof(heartbeat);
   acknowledge(epoch, heartbeat.beat, sender);
 }
 
@@ -111,7 +107,12 @@ void Election::seek_proof(const Heartbeat& heartbeat) {
   const Head& head = heartbeat.head;
   if (head.position == started_with_ || head.position.epoch != last_leader_.epoch) return;
   if (last_leader_.first_news == 0) last_leader_.first_news = heartbeat.beat;
-  context_->proven |= head.untried() || heartbeat.confirmed >= last_leader_.first_news;
+  const bool current = heartbeat.confirmed >= last_leader_.first_news;
+  // An entry that admits a loss claims nothing, however late it comes, unless it carries a word.
+  context_->proven |= current || (head.untried() && head.word == Word::none);
+  // It takes over the others' count of the time without frames. An earlier count would be void,
+  // since copies may have steered while this server was down.
+  if (current && context_->store.seated()) context_->store.count_frameless(heartbeat.frameless);
 }
 
 // A server that voted in an election that failed can't acknowledge the steerer that stayed. In Raft
