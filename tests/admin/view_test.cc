@@ -115,7 +115,7 @@ TEST(View, WarnsOfALeadOnlyIfEveryServerSeesOne) {
 
 TEST(View, NamesTheCommandThatNarrowsSpansIfTheyWouldBeTooWideForOverTenSeconds) {
   ClusterView view = two_sites();
-  const auto warnings = [&](Duration recovery, bool creditable) {
+  const auto warnings = [&](Duration recovery, Duration creditable) {
     for (auto& [id, status] : view.statuses) {
       status.era = view.roster.settings.era(1);
       status.span = Span{}.padded(4ms + recovery);
@@ -125,9 +125,9 @@ TEST(View, NamesTheCommandThatNarrowsSpansIfTheyWouldBeTooWideForOverTenSeconds)
     return summarize_warnings(view);
   };
   const auto advice = Contains(HasSubstr("`spanclock recover --down-for DURATION`, which vouches"));
-  EXPECT_THAT(warnings(2600us, true), advice);
-  EXPECT_THAT(warnings(2400us, true), testing::Not(advice));
-  EXPECT_THAT(warnings(2600us, false), testing::Not(advice));
+  EXPECT_THAT(warnings(2600us, 1s), advice);
+  EXPECT_THAT(warnings(2400us, 1s), testing::Not(advice));
+  EXPECT_THAT(warnings(50ms, 1400us), testing::Not(advice));
 }
 
 TEST(View, ShowsTheSteerersRemedyForAWaitThatOthersShare) {

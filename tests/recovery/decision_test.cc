@@ -163,6 +163,8 @@ TEST(Decide, NamesTheWeakestWordThatHelps) {
   EXPECT_THAT(remedy(10s, {}), trusting);
   EXPECT_THAT(remedy(10s, {no_host}), trusting);
   EXPECT_THAT(remedy(1h, {level_two}), AllOf(trusting, HasSubstr("feature level")));
+  EXPECT_THAT(remedy(1h, {level_two}), HasSubstr("no backup"));
+  EXPECT_THAT(remedy(10s, {walls_in_1970, no_host}), Not(HasSubstr("`spanclock")));
   EXPECT_THAT(remedy(10s, {disks_from_init}), alone);
   EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.drifted = true; }}),
               HasSubstr("`spanclock recover --down-for DURATION`"));

@@ -94,9 +94,8 @@ struct ServerStatus {
   std::vector<ServerId> unheard;  // members not heard directly of late; only in answer to a probe
   Duration slowest_poll{};        // of its hosts, as its disk remembers; 0: none is slow
   Duration lead{};                // of its lower edge over UTC, or else over its wall clock
-  // It has a span, and allows for frames that may have been lost. So `recover --down-for` may
-  // narrow it.
-  bool creditable = false;
+  // The most that `recover --down-for` could take off its half-width.
+  Duration creditable{};
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,

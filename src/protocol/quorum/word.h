@@ -26,7 +26,7 @@ constexpr bool ends_old_spans(Word word) { return word != Word::none && word != 
 // How `status` names that command. It never suggests a duration, which only disks could tell it.
 inline constexpr std::string_view kRunDownFor =
     "run `spanclock recover --down-for DURATION`, which vouches that for at least that long, up to "
-    "now, no silent server has run, nor any earlier process or copy of one that answers; take it "
-    "from your own records, and round down";
+    "now, no silent or removed server has run, nor any earlier process or copy of one that "
+    "answers; take it from your own records, and round down";
 
 }  // namespace sc

@@ -119,9 +119,9 @@ Step decide(const Frame& last, const Settings& settings, const Stall& stall) {
   const Outlook outlook(last, settings, stall);
   const auto [left, start] = quickest_way(outlook, stall);
   if (left > 0ns) {
-    const EraAdvice advice{word_needed(outlook), stall.silent,
-                           settings.feature_level < kDatedErasLevel,
-                           stall.drifted && stall.frames_lost && stall.word == Word::none};
+    const EraAdvice advice{
+        word_needed(outlook), stall.silent, settings.feature_level < kDatedErasLevel,
+        stall.drifted && stall.frames_lost && stall.word == Word::none, stall.word};
     const auto wait = wait_in(stall.cause, stall.waited, left, advice);
     return wait ? Step{*wait} : Listen{};
   }

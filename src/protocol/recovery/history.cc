@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/cluster/witnesses.h"
+#include "protocol/steering/limits.h"
 
 namespace sc {
 namespace {
@@ -96,6 +97,14 @@ Result<std::optional<ClusterTime>> horizon_by_word(const History& history,
         "server ran then. Find out when the last one stopped, and give a shorter duration");
   }
   return horizon;
+}
+
+Duration width_left_by_gap(const Frame& frame) {
+  if (!frame.gap) return 0ns;
+  const SteeringGap& gap = *frame.gap;
+  const Duration uncovered = std::max(gap.allowed - std::max(gap.known, gap.shown), 0ns);
+  const Duration slewed = (frame.horizon - gap.end) / 1'000'000 * frame.era.slew_ppm;
+  return std::max(parted(uncovered, frame.era.rates()) / 2 - slewed, 0ns);
 }
 
 }  // namespace sc

@@ -23,4 +23,8 @@ Result<std::optional<ClusterTime>> horizon_by_word(const History& history,
                                                    const std::vector<ProbeReply>& replies,
                                                    const Roster& roster, Duration down_for);
 
+// The half-width that the frame's gap may still account for: the drift over that part which no word
+// has covered, less what has been slewed away since.
+Duration width_left_by_gap(const Frame& frame);
+
 }  // namespace sc

@@ -12,8 +12,13 @@ bool ends_by_an_era(Outage::Cause cause) {
   return cause == unfounded || cause == time_lost || cause == few_hosts;
 }
 
-std::string era_remedy(Word needed, const std::vector<std::string>& silent) {
+std::string era_remedy(const EraAdvice& advice) {
+  const auto& [needed, silent, old_level, may_go_on, given] = advice;
   const bool trusting = needed == Word::hosts_gone_walls_right;
+  if (ends_old_spans(given) && (!trusting || given == needed)) {
+    return "wait: the servers have your word, and no other would help. Set their wall clocks right "
+           "if they are behind";
+  }
   std::string flags = trusting ? " --trust-wall-clocks" : "";
   if (silent.size() > kMostNamesShown) {
     flags += " --down NAMES";
@@ -23,10 +28,11 @@ std::string era_remedy(Word needed, const std::vector<std::string>& silent) {
   return fmt::format(
       "reconnect hosts or servers that kept running, or run `spanclock recover "
       "--no-host-survived{}`, which vouches that every host and silent server has rebooted, and "
-      "{}{}",
+      "{}{}{}",
       flags,
       trusting ? "that the servers' wall clocks ran true through the outage"
                : "that the servers' wall clocks are right if the disks are old copies",
+      trusting && old_level ? " and their disks are no backup" : "",
       needed == Word::none
           ? ". The era then still waits for the wall clocks to pass all that could be read, so set "
             "them right if they are behind"
@@ -55,7 +61,7 @@ std::optional<Wait> wait_in(Outage::Cause cause, Duration so_far, Duration left,
           "vouches that it never has");
     case Outage::Cause::time_lost:
       return for_an_era(advice.may_go_on ? fmt::format("to go on in the same era, {}", kRunDownFor)
-                                         : era_remedy(advice.needed, advice.silent));
+                                         : era_remedy(advice));
     case Outage::Cause::few_hosts:
       return for_an_era(
           "reconnect more hosts that kept running, or run `spanclock recover --trust-hosts`, which "

@@ -19,6 +19,7 @@ struct EraAdvice {
   std::vector<std::string> silent;             // the members that it must cover
   bool old_level = false;                      // the wait is longer, below kDatedErasLevel
   bool may_go_on = false;                      // in the same era, on the word that nobody steered
+  Word given = Word::none;
 };
 
 // Nothing where the quorum has the better account.

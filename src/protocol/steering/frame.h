@@ -101,8 +101,6 @@ struct SteeringGap {
   ClusterTime allowed;
   ClusterTime end;  // old frames have horizons up to this, and resumed ones above it
 
-  bool has_credit() const { return allowed > std::max(known, shown); }
-
   bool operator==(const SteeringGap&) const = default;
   void fields(auto& visit) { visit(known, shown, allowed, end); }
   bool valid() const {

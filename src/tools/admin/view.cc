@@ -113,10 +113,10 @@ std::optional<std::string> narrowing_advice(const ClusterView& view) {
   Duration excess{};
   for (const auto& [id, status] : view.statuses) {
     for (const Scope scope : kScopes) {
-      const auto time = status.creditable ? time_in(status, scope) : std::nullopt;
+      const auto time = time_in(status, scope);
       if (!time) continue;
-      excess = std::max(
-          excess, std::min(time->parts.recovery, time->span.half_width() - kPromisedHalfWidth));
+      excess = std::max(excess, std::min({status.creditable, time->parts.recovery,
+                                          time->span.half_width() - kPromisedHalfWidth}));
     }
   }
   if (time_to_slew(excess, view.era()) <= kWorthACommand) return std::nullopt;
