@@ -169,6 +169,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A missing id beside a found one was taken for a list](ledgers/missing-id-beside-found-one-is-a-list.md)
 - [Mixed kinds of event slowed `order` tenfold](ledgers/mixed-events-slow-order.md)
 - [One id with a space hid every list in `after`](ledgers/odd-id-hides-lists.md)
+- [`order` ignored an id's `unique`](ledgers/order-ignores-unique.md)
 - [`order --json` printed many lines](ledgers/order-json-has-many-lines.md)
 - [A padded `NULL` was taken for an id](ledgers/padded-null-is-an-id.md)
 - [`order --pair` still judged a cut stamp](ledgers/pair-judges-cut-stamp.md)
@@ -381,6 +382,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## recover
 
+- [`recover --down-for` removed servers and didn't say so](recover/failed-word-hides-removal.md)
 - [Searching hosts hid a working majority from `recover`](recover/hasty-recover-between-long-frames.md)
 - [A late datagram armed a refused `recover` again](recover/late-request-rearms-refused-recover.md)
 - [Old disks don't know of a slow host](recover/old-disks-forget-slow-host.md)
@@ -401,13 +403,16 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [One agent that kept restarting held up `recover` for good](recover/restarting-agent-stalls-recover.md)
 - [A survivor without seats blocked an election](recover/seatless-survivor-blocks-election.md)
 - [Spans widened for good after `recover`](recover/spans-widen-for-good-after-recover.md)
+- [`status` named `--down-for` where it did nothing](recover/status-names-a-useless-word.md)
 - [`recover --trust-hosts` said that two sound hosts disagree](recover/trust-hosts-calls-sound-hosts-apart.md)
 - [`--trust-hosts` took two hosts that were 300 ms apart](recover/trust-hosts-takes-two-that-disagree.md)
 - [`recover` with a word waited for a whole campaign](recover/word-outlasts-recovers-timeout.md)
+- [`recover --down-for` told of a width that it had just ended](recover/word-reports-width-it-has-ended.md)
 
 ## replays
 
 - [Replayed requests hid a dead host](replays/dead-host-replayed.md)
+- [Late heartbeats began an era beside hosts that could read](replays/late-heartbeat-shortens-era-wait.md)
 - [A replay made an old change again on restored disks](replays/old-change-replayed-on-init-disks.md)
 - [A quickly restarted agent became a `duplicate`](replays/quick-restart-duplicate.md)
 - [A replay raised a feature level that had been refused](replays/refused-level-replayed.md)
