@@ -56,7 +56,7 @@ def lint() -> list[Check]:
 def models() -> list[Check]:
     return [Check(f"model/{part}", ["spec/check", part], timeout_s=3600)
             for part in ("quorum", "sources", "eras", "credit", "tokens", "voters", "scope_eras",
-                         "lemmas")]
+                         "ties", "lemmas")]
 
 
 def fuzz() -> list[Check]:

@@ -75,3 +75,21 @@ Roll calls that reached one voter at a time took a change of voters to 9.4 milli
 At first the only check was that the later frame allows for the earlier. With three frames that missed seven planted faults in the change of voters,
 since a first frame after forgetting allows for everything, and two groups must each make one more to collide. "Replaced voters commit nothing" finds six of them with two frames.
 The seventh needed a list of new voters that all remember.
+
+## What a second reader broke
+
+A model that had written none of this read the design, and ran variants of the Spin model. Tokens, taking in, joint claims and the wait held. It found 15 ways to a
+wrong order, all in what the text said less strictly than the model, or in what the model left out.
+
+| find | now |
+| --- | --- |
+| A repeated claim sets a voter back to an older frame. A frame that is sent with a token it doesn't allow for overwrites what the voter knew. | Rule 3, and two planted faults. |
+| A true `--no-host-survived` becomes false if a rival resumes by ties before it is taken. | The tokens come before the word. Planted. |
+| The model failed at four frames: a floor was one frame's number, so a stale frame hid a later era. All searches of eras had stopped at three. | The floor's era is kept by itself. |
+| Replaced voters have no floor and no lead, so a site that burns begins an era below its old stamps. The model switches that check off after one old disk. | The register keeps a copy. Not modelled. |
+| A scope couldn't end; a reused name could go back by 32 minutes; the tie of the step to level 4 is no true span once the scope has steered. | Rules 9 and 10. Not modelled. |
+| "Stay off until they can reach the cluster" loses a race with a roll call on the LAN. "The silent voter is down" doesn't excuse it from a roll call, since its disk may hold the change. | Both words are stronger. |
+| A tie across an era of the wider scope; horizons taken for the order of frames; a forgotten frame's longer hold; `--down-for` spent twice across a generation. | Rules 2, 8 and 11. |
+
+It also went through the trial's scenarios on paper. The outsider is gone in a cut, so "every voter" stopped each even site. A redrawn region lost its time for 18 minutes.
+And once ties have resumed an era, 35 to 170 ms wide, no word could narrow it. Rules 5, 6 and 12 answer those, and nobody has attacked the answers.

@@ -17,13 +17,21 @@
  * call is one step: each token that accepts it was valid when it left, and nobody learns anything
  * from that voter without voiding the token.
  *
- * spec/check sets the budgets and the lists of voters: servers 0 to 2 at first, then NEXT, then
- * LAST, each a bit mask or 0 for no change. It also plants the faults, and names the states that
+ * spec/check sets the budgets and the lists of voters: FIRST, then NEXT, then LAST,
+ * each a bit mask or 0 for no change. It also plants the faults, and names the states that
  * must be reached.
  */
 
 #define VOTERS 5
+#ifdef FOUR_AND_AN_OUTSIDER
+#define FIRST 31
+#define OUTSIDER BIT(4)
+#else
 #define FIRST 7
+#endif
+#ifndef OUTSIDER
+#define OUTSIDER 0  /* a voter that a roll call of all may go without */
+#endif
 #define LIAR 0  /* its clock is wild, and it follows the protocol */
 #define BIT(n) (1 << (n))
 #define IN(set, n) ((set) >> (n) & 1)
@@ -31,6 +39,7 @@
 #define MOST(set, list) (2 * COUNT((set) & (list)) > COUNT(list))
 #define ALL(set, list) (((set) & (list)) == (list))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define EVER (FIRST | NEXT | LAST)
 #define FORGOTTEN 0
 #define ERAS_END (WAITS + WORDS > 0)
 
@@ -44,7 +53,8 @@ byte accepted[VOTERS];  /* its last frame in this generation */
 byte sure = 255;        /* the voters that know that they have missed none of their own promises */
 /* Its disk. */
 byte saved_generation[VOTERS];
-byte floor[VOTERS];  /* the newest frame that its saved horizon and era stand for */
+byte floor[VOTERS];      /* the newest frame that its saved horizon stands for */
+byte saved_era[VOTERS];  /* the newest that it has heard of; kept only where ties matter */
 
 /* One run of a steerer. Each set is of voters, and so of the tokens that it has from them. */
 typedef Run {
@@ -52,6 +62,7 @@ typedef Run {
   byte joined;
   byte told[VOTERS];  /* what came with each token */
   byte highest;       /* of the floors that came with them, and its own frames */
+  byte newest_era;    /* likewise */
   byte trusted;       /* these came from sure voters, or have been taken in */
   byte allowed;       /* its committed frames allow for all that these voters had accepted */
   byte called;        /* these accepted a roll call together with every other voter */
@@ -70,17 +81,19 @@ byte frames = 1;
 byte era[FRAMES + 1];
 byte tie_era = (WORDS > 0);  /* of a tie that can still be read; 0: there is none */
 byte tie_generation;
+byte tie_knows = tie_era;    /* the newest era that any disk had when it was taken */
 
 /* For the checks, and for what the anchors' spans show. */
 byte allows[FRAMES + 1];
 byte committed = BIT(1);
 byte unreadable;
 byte too_late;  /* frames that were made by voters that had been replaced */
-byte barred;  /* voters that an operator keeps off until they can reach the cluster */
+byte barred;  /* voters whose disks an operator empties before they start again */
 bool floors_lost;
 byte restarts, old_disks, waits, words;
 /* Only planted faults go by these. */
 byte quiet;       /* voters that have accepted no frame for a whole wait */
+byte unfit[2];    /* tokens that a frame was sent with, and that don't count for it */
 byte have_saved;  /* voters that have said that they saved a change */
 
 /* The choices within one step. They are 0 between steps. */
@@ -117,7 +130,7 @@ bool blind;
 #ifdef MOST_DISKS_ARE_ENOUGH
 #define ANSWERED(list) MOST(set, list)
 #else
-#define ANSWERED(list) (MOST(set & R.trusted, list) || ALL(set, list))
+#define ANSWERED(list) (MOST(set & R.trusted, list) || ALL(set | OUTSIDER, list))
 #endif
 
 inline drop(from, n) { from = from & ~BIT(n) }
@@ -166,6 +179,7 @@ inline begin_run(generation) {
   R.under = generation;
   R.joined = 0;
   R.highest = 0;
+  R.newest_era = 0;
   R.trusted = 0;
   R.allowed = 0;
   R.called = 0;
@@ -206,6 +220,7 @@ inline join() {
   R.joined = R.joined | BIT(v);
   R.told[v] = accepted[v];
   R.highest = MAX(R.highest, floor[v]);
+  R.newest_era = MAX(R.newest_era, saved_era[v]);
   R.trusted = R.trusted | sure & BIT(v)
 }
 
@@ -217,12 +232,18 @@ inline make_frame(e, tokens) {  /* which allows for the frames in `lost` */
   allows[frames] = lost;
   too_late = too_late | (OLD != old_list[latest] && NEW != old_list[latest] -> BIT(frames) : 0);
   R.asked = R.joined;
+#ifdef SENT_WITH_EVERY_TOKEN
+  R.counts = R.joined;
+  unfit[s] = R.joined & ~tokens;
+#else
   R.counts = tokens;
+#endif
   R.accepts = 0;
   R.last = frames;
 #ifndef START_FORGETS_OWN_FRAMES
   R.highest = (ERAS_END -> frames : 0);
 #endif
+  R.newest_era = (WORDS > 0 -> MAX(R.newest_era, era[frames]) : 0);
   R.counting = 0;
   R.waited = false
 }
@@ -284,6 +305,7 @@ inline take_in(tokens) {
 /* What any claim does to a voter that accepts it. */
 inline note_claim(voter) {
   sure = sure | R.trusted & BIT(voter);
+  saved_era[voter] = MAX(saved_era[voter], R.newest_era);
 #ifndef CLAIM_HANDS_ON_NO_FLOOR
   floor[voter] = MAX(floor[voter], R.highest);
 #endif
@@ -308,11 +330,15 @@ inline commit() {
 inline accept() {
   printf("server %d accepts the claim of steerer %d\n", v, s);
   note_claim(v);
+#ifdef LATE_CLAIM_SETS_VOTER_BACK  /* server 1 gets the steerer's last claim again, after this one */
+  accepted[v] = (v == 1 && IN(R.allowed, v) && accepted[v] != FORGOTTEN -> accepted[v] : R.last);
+#else
   accepted[v] = R.last;
+#endif
   floor[v] = MAX(floor[v], ERAS_END * R.last);
   drop(quiet, v);
   drop(R.counts, v);
-  R.accepts = R.accepts | R.trusted & BIT(v);
+  R.accepts = R.accepts | R.trusted & ~unfit[s] & BIT(v);
 #ifdef TAKEN_IN_BEFORE_COMMIT
   R.allowed = R.allowed | R.asked;
 #endif
@@ -329,7 +355,7 @@ inline accept() {
 #ifdef TIE_NEEDS_ONLY_A_MAJORITY
 #define ALL_ANSWERED (ANSWERED(OLD) && ANSWERED(NEW))
 #else
-#define ALL_ANSWERED ALL(set, OLD | NEW)
+#define ALL_ANSWERED ALL(set | OUTSIDER, OLD | NEW)
 #endif
 
 /* A claim without pins. `set` becomes the voters that it reaches. */
@@ -372,6 +398,7 @@ inline restore() {
   floors_lost = ERAS_END;
   saved_generation[v] = 0;
   floor[v] = ERAS_END;
+  saved_era[v] = 0;
   restart(v)
 }
 
@@ -401,8 +428,8 @@ inline end_change() { next_generation(new_list[latest], new_list[latest]) }
 #define CHANGE_MAY_END may_end
 #endif
 
-/* The operator vouches that the old voters which didn't answer are down. If none answered, they
-   also stay off until they can reach the cluster, since nobody else is left to tell them. */
+/* The operator vouches that the old voters which didn't answer are down. If none answered, their
+   disks must also be emptied, since nobody is left to tell them. */
 #ifdef VOUCHES
 #define WORD_ENDS_CHANGE (JOINT && R.under == latest && MOST(R.trusted, NEW))
 #else
@@ -412,7 +439,7 @@ inline end_change() { next_generation(new_list[latest], new_list[latest]) }
 inline end_change_on_word() {
   call_roll(0);
   set = OLD & ~set;
-#ifndef OLD_VOTERS_RETURN_UNAWARE
+#ifndef OLD_VOTERS_KEEP_THEIR_DISKS
   barred = (set == OLD -> set : 0);
 #endif
   REACH(change_on_word, set == OLD);
@@ -431,7 +458,11 @@ inline end_change_on_word() {
 inline take_word() {
   printf("the steerer %d takes the word that no host survived\n", s);
   words++;
+#ifndef WORD_OLDER_THAN_TOKENS
   unreadable = BIT(frames + 1) - 2;
+#else
+  unreadable = unreadable | BIT(1);
+#endif
   R.counting = R.joined;
   R.waited = true
 }
@@ -470,9 +501,9 @@ inline begin_era() {
 #if defined(TIE_IGNORES_DISKS)
 #define TIE_HOLDS (R.under == tie_generation)
 #elif defined(TIE_OUTLIVES_GENERATION)
-#define TIE_HOLDS (era[R.highest] <= tie_era)
+#define TIE_HOLDS (R.newest_era <= tie_knows)
 #else
-#define TIE_HOLDS (era[R.highest] <= tie_era && R.under == tie_generation)
+#define TIE_HOLDS (R.newest_era <= tie_knows && R.under == tie_generation)
 #endif
 
 /* Where no change, doubt or tie calls for one, a roll call changes nothing. */
@@ -488,7 +519,7 @@ inline begin_era() {
 
 inline voter_step() {
   if
-  :: d_step { MORE && restarts < RESTARTS && IN(FIRST | NEXT | LAST, v) -> restarts++; restart(v) }
+  :: d_step { MORE && restarts < RESTARTS && IN(EVER, v) -> restarts++; restart(v) }
   :: d_step { MORE && old_disks < OLD_DISKS && IN(FIRST, v) -> restore() }
   :: d_step { MORE && DOUBTS && IN((old_list[latest] | new_list[latest]) & ~sure, v) ->
       catch_up() }
@@ -524,20 +555,22 @@ init {
     old_list[0] = FIRST;
     new_list[0] = FIRST;
     era[1] = 1;
-    for (w : 0 .. 2) { accepted[w] = 1; floor[w] = ERAS_END }
+    for (w : 0 .. COUNT(FIRST) - 1) { accepted[w] = 1; floor[w] = ERAS_END }
     tidy()
   }
 end:
   do
   :: atomic {
-      if :: v = 0 :: v = 1 :: v = 2 :: IN(NEXT | LAST, 3) -> v = 3 :: IN(NEXT | LAST, 4) -> v = 4 fi;
+      if :: v = 0 :: v = 1 :: v = 2 :: IN(EVER, 3) -> v = 3 :: IN(EVER, 4) -> v = 4 fi;
       if :: s = 0 :: s = 1 fi;
       voter_step();
       s = 0; v = 0 }
   :: atomic { MORE -> if :: s = 0 :: s = 1 fi; steerer_step(); s = 0 }
   :: d_step { MORE && waits < WAITS -> pass_wait() }
   :: d_step { MORE && tie_era != 0 && IN(committed & ~unreadable, frames) ->
-      tie_era = era[frames]; tie_generation = latest }
+      tie_era = era[frames]; tie_generation = latest;
+      for (w : 0 .. VOTERS - 1) { tie_knows = MAX(tie_knows, saved_era[w]) }
+      tidy() }
   :: d_step { MORE && latest == 0 && NEXT != 0 -> next_generation(FIRST, NEXT) }
   :: d_step { MORE && CHANGE_MAY_END -> end_change() }
   /* The roster changes again: after the first change, or while its old voters are cut off. */
