@@ -110,6 +110,23 @@ TEST_F(ClockFaults, AnyStepThatNoAgentRecordsRefusesReads) {
   }
 }
 
+TEST_F(ClockFaults, AStepRefusesNoReadWhileAnAgentWatchesHoweverOldItsSync) {
+  Host host(page, {clocks.name(0)});
+  const spanclk::Clock clock(page);
+  host.page().publish_wall_steps(host.clock().wall_steps());
+  host.sync();
+  std::this_thread::sleep_for(450ms);
+  const LocalTime now = host.clock().read().instant.ticks;
+  host.page().publish_watch(now);
+  clocks.jump(0, Hand::wall, -5ms);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+  // The agent has stopped, or the page is from an earlier boot.
+  for (const LocalTime watched : {now - 450ms, now + 1h}) {
+    host.page().publish_watch(watched);
+    EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
+  }
+}
+
 // A thread that reads all the time, and can be held up wherever it is, as by the scheduler.
 class BusyReader {
  public:

@@ -35,13 +35,18 @@ class WallSteps {
   std::optional<Duration> sum_;
 };
 
+// A running agent looks at the sum at least this often, however seldom it syncs.
+inline constexpr Duration kWatchPeriod = 300ms;
+
 // The sum keeps no history. So if no agent was there to see them one by one, any change of it may
-// hide a step forward behind one back. A running agent records a step at once, and has usually
-// written the slot within two polls.
-inline bool steps_went_unwatched(const Slot& slot, LocalTime now, Duration recorded, Duration sum) {
-  constexpr Duration kTwoPolls = 400ms;
-  return sum != recorded &&
-         now - std::max(slot.estimate.as_of, slot.baseline.reading.counter) > kTwoPolls;
+// hide a step forward behind one back. A running agent records a step at once, and shows that it
+// runs by `watched`, when it last found the sum as recorded. One of 0.4.0 shows it only by the
+// slot.
+inline bool steps_went_unwatched(const Slot& slot, LocalTime now, Duration recorded, Duration sum,
+                                 std::optional<LocalTime> watched) {
+  constexpr Duration kAgentGone = kWatchPeriod + 100ms;
+  if (sum == recorded || (watched && *watched <= now && *watched >= now - kAgentGone)) return false;
+  return now - std::max(slot.estimate.as_of, slot.baseline.reading.counter) > kAgentGone;
 }
 
 // The last sum that an agent covered before it saw a step back. A reader that missed both would

@@ -49,11 +49,9 @@ bool ClockMemory::went_back(const Slot& slot) const {
   return last != nullptr && last->seen.went_back && last->seen.holds_for(slot);
 }
 
-std::optional<ClockMemory::Findings> ClockMemory::observe(Version version, const Slot& slot,
-                                                          const RawReading& now,
-                                                          std::optional<Duration> covered,
-                                                          const Summit& summit,
-                                                          const ClockSource& source) {
+std::optional<ClockMemory::Findings> ClockMemory::observe(
+    Version version, const Slot& slot, const RawReading& now, std::optional<Duration> covered,
+    const Summit& summit, std::optional<LocalTime> watched, const ClockSource& source) {
   if (slot.era.id == 0) return Findings{};
   // Loaded before the clock's sum, so that a sum which is older than its own can't pass for a step.
   const Entry* last = last_.load();
@@ -73,8 +71,9 @@ std::optional<ClockMemory::Findings> ClockMemory::observe(Version version, const
     if (!last_.compare_exchange_strong(last, kept.get())) return std::nullopt;
     std::ignore = kept.release();
   }
-  return Findings{seen.went_back || steps_went_unwatched(slot, now.counter, seen.covered, seen.sum),
-                  seen.owed, !seen.went_back && seen.owed == 0ns && seen.sum == seen.covered};
+  const bool unwatched = steps_went_unwatched(slot, now.counter, seen.covered, seen.sum, watched);
+  return Findings{seen.went_back || unwatched, seen.owed,
+                  !seen.went_back && seen.owed == 0ns && seen.sum == seen.covered};
 }
 
 }  // namespace sc

@@ -34,11 +34,12 @@ class ClockMemory {
   using Version = const Entry*;
   Version version() const { return last_.load(); }
 
-  // `now` was read after the slot. `covered` is the page's sum of steps, if it has one.
+  // `now` was read after the slot. `covered` is the page's sum of steps, if it has one, and
+  // `watched` is as in steps_went_unwatched.
   // Nothing if the memory has changed since `version`: the caller must begin again.
   std::optional<Findings> observe(Version version, const Slot& slot, const RawReading& now,
                                   std::optional<Duration> covered, const Summit& summit,
-                                  const ClockSource& source);
+                                  std::optional<LocalTime> watched, const ClockSource& source);
   bool went_back(const Slot& slot) const;
 
  private:

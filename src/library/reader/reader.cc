@@ -271,7 +271,8 @@ std::optional<Reader::Checked> Reader::read_record(ClockMemory::Version memory,
   // The boot id is there to expose a page from another boot, and one in memory is from this.
   if (source.machine().boot_hidden && attachment.page.in_memory() && !source.is_software())
     now.markers.boot = slot.baseline.reading.markers.boot;
-  const auto findings = memory_.observe(memory, own, now, loaded.wall_steps, loaded.summit, source);
+  const auto findings = memory_.observe(memory, own, now, loaded.wall_steps, loaded.summit,
+                                        loaded.steps_watched, source);
   if (!findings) return std::nullopt;
   const auto [broken, lost, settled] = *findings;
   if (broken) return Checked{{Refusal::clock_break, {}}, now};

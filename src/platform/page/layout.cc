@@ -67,6 +67,8 @@ tl::expected<ScopesRecord, PageFault> PageView::scopes() const {
 // The agent writes the sum of the steps after the slots that cover them, so it is read first. It
 // writes a summit before the sum that follows it.
 PageView::Loaded PageView::load(Scope scope) const {
+  const LocalTime last_watched = file_->at<const PageLayout>()->second.steps_watched.load();
+  const auto watched = last_watched != LocalTime{} ? std::optional(last_watched) : std::nullopt;
   const auto steps = wall_steps();
   Summit summit;
   if (steps) {
@@ -76,7 +78,7 @@ PageView::Loaded PageView::load(Scope scope) const {
   for (;;) {
     const Twin<SlotRecord>::Look look(slot(scope));
     const SlotCopy found = copy(scope, look);
-    if (look.current()) return {found, look.generation(), intact(found), steps, summit};
+    if (look.current()) return {found, look.generation(), intact(found), steps, summit, watched};
   }
 }
 

@@ -122,8 +122,9 @@ struct SecondPart {
   Twin<UtcRecord> utc;
   // From format 3 on: the sum in `wall_steps` when it last turned from rising to falling.
   Twin<Duration> summit;
-  Twin<DoubtsRecord> doubts;  // from format 4 on
-  std::array<uint8_t, 312> spare;
+  Twin<DoubtsRecord> doubts;             // from format 4 on
+  std::atomic<LocalTime> steps_watched;  // likewise: when `wall_steps` was last true; 0: never
+  std::array<uint8_t, 304> spare;
   uint64_t end;  // kPageMagic, by which the writer knows that the file is still whole
 };
 
@@ -200,6 +201,7 @@ class PageView {
     bool intact = false;
     std::optional<Duration> wall_steps;  // that it covers, at least
     Summit summit;
+    std::optional<LocalTime> steps_watched;  // no later than `wall_steps` was loaded
   };
   Loaded load(Scope scope) const;
   bool in_memory() const { return file_->in_memory(); }

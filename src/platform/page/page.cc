@@ -238,6 +238,10 @@ void PageWriter::publish_wall_steps(Duration sum) {
   page.wall_steps.store({sum});
 }
 
+void PageWriter::publish_watch(LocalTime at) {
+  file_->at<PageLayout>()->second.steps_watched.store(at, std::memory_order_release);
+}
+
 void PageWriter::write_notes(ByteView notes, const PageMemory& memory) {
   check(clock_key_ != 0, "the clock is named before notes are written");
   check(notes.size() <= kLargestNotes, "the notes fit the page");

@@ -86,6 +86,8 @@ class PageWriter {
   void publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset);
   // The sum of the wall clock's steps, after the slots that cover them.
   void publish_wall_steps(Duration sum);
+  // That sum was still true at `at`. See steps_went_unwatched.
+  void publish_watch(LocalTime at);
   // At most kLargestNotes bytes.
   void write_notes(ByteView notes, const PageMemory& memory = {});
 
