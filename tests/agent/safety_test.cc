@@ -563,6 +563,18 @@ TEST(Safety, ARestartedAgentKnowsOfAnUntestedStepOfTheWallClock) {
   EXPECT_EQ(site.run(2s).wrong, 0);
 }
 
+TEST(Safety, AnAgentThatCannotNameItsMachineSaysNothingOfItsWallClock) {
+  for (const bool hidden : {false, true}) {
+    Site site(3, 1);
+    if (hidden) site.hide_machine(site.hosts[0]);
+    site.servers[0].wants_handback = true;
+    site.run(2s);
+    ASSERT_FALSE(site.servers[0].handbacks.empty());
+    EXPECT_EQ(site.servers[0].handbacks.back().wall_clock,
+              hidden ? WallClock::unsaid : WallClock::steady);
+  }
+}
+
 TEST(Safety, ARestartedAgentKeepsNoSpanAcrossStepsThatItDidNotSee) {
   Site site(3, 1);
   FakeHost& host = site.hosts[0];

@@ -80,6 +80,12 @@ void World::reload_seeds() {
   }
 }
 
+void World::hide_machine(FakeHost& host) {
+  auto hidden = std::make_shared<AgentSetup>(*setup(host.site, {}));
+  hidden->machine_hidden = true;
+  host.agent.set_setup(hidden);
+}
+
 void World::restart(FakeHost& host) {
   const Published left = host.agent.published();
   const auto untested = host.agent.report().untested;

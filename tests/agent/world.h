@@ -90,6 +90,7 @@ class World {
   void set_keys(const KeyRing& masters, bool on_hosts);
   // Gives all hosts the present members as their seeds.
   void reload_seeds();
+  void hide_machine(FakeHost& host);
   void restart(FakeHost& host);
   void set_rate(FakeHost& host, double ppm) const;
   // Tells the host's agent that its counter is no longer the same one.

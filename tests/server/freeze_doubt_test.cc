@@ -15,6 +15,8 @@ class AfterAStep : public testing::Test {
  protected:
   static constexpr Era kEra{1, 100, 150, 250ms};
   static constexpr Duration kStep = 100ms;
+  static constexpr uint64_t kOwnMachine = 1;
+  static constexpr uint64_t kHostsMachine = 99;
   using Names = std::vector<std::string>;
 
   AfterAStep() {
@@ -34,7 +36,8 @@ class AfterAStep : public testing::Test {
   }
 
   void hear_host(WallClock wall_clock, const Address& from = Address::v4(100, 1)) {
-    keeper.on_wall_clock({.from = from, .received = {7, now}, .wall_clock = wall_clock});
+    keeper.on_wall_clock(
+        {.from = from, .received = {7, now}, .clock = hosts_machine, .wall_clock = wall_clock});
   }
   void run_beside_a_stepped_site(Duration length) { run(length, {"4", "5"}, /*in_doubt=*/true); }
 
@@ -54,6 +57,7 @@ class AfterAStep : public testing::Test {
         PollReply reply{std::get<Poll>(letter->message).nonce, letter->to, theirs, theirs, kEra};
         reply.in_doubt = in_doubt;
         reply.hosts = peers_hosts;
+        reply.machines = peers_machines;
         if (!in_doubt)
           reply.answers = {{Scope::cluster, kClusterScope, {span.latest, span.earliest}}};
         keeper.on_message(letter->to, reply, now, mail);
@@ -86,9 +90,11 @@ class AfterAStep : public testing::Test {
   Duration steps{};
   Duration lost{};                         // by this server's counter
   std::map<std::string, Duration> behind;  // what each peer's has lost
+  uint64_t hosts_machine = kHostsMachine;
   HostNews peers_hosts;
+  std::vector<MachineNews> peers_machines;
   Mail mail;
-  Timekeeper keeper{roster.members.front(), {}, 1, {{7, now}}};
+  Timekeeper keeper{roster.members.front(), {}, 1, {{7, now}, {}, {}, kOwnMachine}};
   OscillatorId first = keeper.oscillator();
 };
 
@@ -210,6 +216,55 @@ TEST_F(AfterAStep, NorDoesTheStepOfAnAgentOnAServersMachine) {
   hear_host(WallClock::stepped, Address::v4(6, 1));
   run_beside_a_stepped_site(400ms);
   EXPECT_TRUE(covered());
+}
+
+// The agent sends from an address that is no server's.
+class BesideAServer : public AfterAStep {
+ protected:
+  // Another host is known, and has not stepped.
+  bool bears_out_a_step() {
+    peers_hosts.asked_ago = 0s;
+    run(200ms, {"2", "3", "4", "5"});
+    step(false);
+    hear_host(WallClock::stepped);
+    run_beside_a_stepped_site(0ms);
+    return cleared();
+  }
+};
+
+TEST_F(BesideAServer, AnAgentBearsOutNoStepOfThatServer) {
+  hosts_machine = kOwnMachine;
+  EXPECT_FALSE(bears_out_a_step());
+}
+
+TEST_F(BesideAServer, NorOfOneThatTheServerHasPolled) {
+  keeper.on_message(id_of("6"), Poll{1, kHostsMachine}, now, mail);
+  EXPECT_FALSE(bears_out_a_step());
+}
+
+TEST_F(BesideAServer, NorOfOneThatKnowsTheServerOnlyThroughPeers) {
+  peers_machines = {{id_of("6"), kHostsMachine, 1s}};
+  EXPECT_FALSE(bears_out_a_step());
+}
+
+TEST_F(BesideAServer, AnOlderWordDoesNotMoveTheServer) {
+  keeper.on_message(id_of("6"), Poll{1, kHostsMachine}, now, mail);
+  peers_machines = {{id_of("6"), 6, 1s}};
+  EXPECT_FALSE(bears_out_a_step());
+}
+
+TEST_F(BesideAServer, AnAgentIsAHostOnceTheServerHasMoved) {
+  keeper.on_message(id_of("6"), Poll{1, kHostsMachine}, now, mail);
+  peers_machines = {{id_of("6"), 6, 0s}};
+  EXPECT_TRUE(bears_out_a_step());
+}
+
+TEST_F(BesideAServer, AnAgentIsNotWaitedFor) {
+  keeper.on_message(id_of("6"), Poll{1, kHostsMachine}, now, mail);
+  hear_host(WallClock::steady);
+  step(false);
+  run_beside_a_stepped_site(0ms);
+  EXPECT_TRUE(cleared());
 }
 
 TEST_F(AfterAStep, HostsThatDoNotSayOrCanNoLongerReadAreNotWaitedFor) {

@@ -92,6 +92,10 @@ Duration ThreadClock::wall_steps() const { return source_->wall_steps(); }
 
 uint64_t Clock::boot() const { return source_->read().markers.boot; }
 
+bool Clock::boot_hidden() const {
+  return source_->machine().boot_hidden && !source_->is_software();
+}
+
 Duration Clock::until(LocalTime deadline) const {
   const ClockSource& source = *source_;
   const LocalTime now = source.from_machine(source.machine().counter());

@@ -90,6 +90,8 @@ class Clock {
   Duration wall_steps() const { return own_.wall_steps(); }
   // The node's boot id; a software clock has its own.
   uint64_t boot() const;
+  // That id is a container's own, so other processes of the machine may see another.
+  bool boot_hidden() const;
   // How long to sleep, by the machine's timers, from now until the counter reads `deadline`.
   // At least zero and at most an hour.
   Duration until(LocalTime deadline) const;

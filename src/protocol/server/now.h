@@ -9,6 +9,7 @@ struct Now {
   Instant instant;
   Duration wall{};        // since the Unix epoch; nothing that safety needs depends on it
   Duration wall_steps{};  // their sum so far, against the counter
+  uint64_t machine = 0;   // the boot id, which a server takes as it starts; 0: unknown
 };
 
 }  // namespace sc

@@ -15,6 +15,7 @@
 #include "common/wire/datagram.h"
 #include "protocol/cluster/floor_trial.h"
 #include "protocol/recovery/freeze_doubt.h"
+#include "protocol/recovery/server_machines.h"
 #include "protocol/server/breaks.h"
 #include "protocol/server/now.h"
 #include "protocol/server/polls.h"
@@ -106,6 +107,7 @@ class Timekeeper {
   void hear_in_doubt(ServerId from, const PollReply& reply, const Link& exchange, Mail& out);
 
   Member self_;
+  uint64_t machine_;
   Random random_;
   Now now_;
   std::shared_ptr<const Roster> roster_;
@@ -118,6 +120,7 @@ class Timekeeper {
   std::optional<ClusterTime> resumed_at_;
   uint64_t ended_era_ = 0;  // the note's, if a host is in a later one; peers can't give it back
   HostSteps hosts_;
+  ServerMachines machines_;
   std::map<SiteId, Floor> floors_;
   Polls polls_;
   uint64_t clock_faults_ = 0;

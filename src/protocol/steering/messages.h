@@ -15,8 +15,9 @@ namespace sc {
 
 struct Poll {
   uint64_t nonce = 0;
+  uint64_t machine = 0;  // the sender's; see ServerMachines
 
-  void fields(auto& visit) { visit(nonce, later()); }
+  void fields(auto& visit) { visit(nonce, later(machine)); }
 };
 
 struct PeerAnswer {
@@ -45,6 +46,16 @@ struct HostNews {
   }
 };
 
+// How long ago a server ran on a machine. See ServerMachines.
+struct MachineNews {
+  ServerId server = 0;
+  uint64_t machine = 0;
+  Duration ago{};
+
+  void fields(auto& visit) { visit(server, machine, ago); }
+  bool valid() const { return ago >= 0ns && ago <= kLargestDuration / 8; }
+};
+
 struct PollReply {
   uint64_t nonce = 0;
   OscillatorId oscillator = 0;
@@ -57,10 +68,11 @@ struct PollReply {
   bool in_doubt = false;  // its counter may have stood still; see FreezeDoubt
   uint64_t utc_list = 0;  // see UtcKeeper::agreed_list
   HostNews hosts;
+  std::vector<MachineNews> machines;
 
   void fields(auto& visit) {
     visit(nonce, oscillator, received, replied, era, answers,
-          later(utc, floor, in_doubt, utc_list, hosts));
+          later(utc, floor, in_doubt, utc_list, hosts, machines));
   }
   bool valid() const { return plausible(received) && plausible(replied) && floor >= 0ns; }
 };

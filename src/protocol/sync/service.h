@@ -75,7 +75,7 @@ struct PresentTime {
 };
 
 // Whether a host's wall clock has stepped forward within kStepsTogether. Remote reads don't say,
-// nor do agents of 0.4.0.
+// nor do agents of 0.4.0, or those that can't see their machine's boot id.
 enum class WallClock : uint8_t { unsaid, steady, stepped };
 
 // A host's own spans, which every request carries. They rebuild time on servers that rebooted.
