@@ -48,6 +48,30 @@ make a program that looks at each new window doubt every stamp since the host's 
 The agent replaced its latest window when the next jump went the other way, or came after a restart, even if that window had no end yet. No list
 could have seen it whole. Now any two within 2 s become one, with the largest jump each way.
 
+## Why a lost list can hide a jump
+
+"A list that may be incomplete proves nothing" can't be had from stamps and lists alone. Take two runs in which a host loses power at 1 s, is
+back at 2 s, and gives its list at 8 s. The ledger has one event of that host, stamped 6.5 s, and one of a sound host, stamped 0.6 s.
+
+| run | the host stamped its event | which came first |
+| --- | --- | --- |
+| `lost_list_hides_a_jump` | at 0.5 s, on clocks that had jumped 6 s ahead | the host's |
+| a plain reboot | at 6.5 s, on sound clocks | the other |
+
+Ledger and lists are the same in both, so `order` must answer both alike. A jump has no limit, and every list begins at some boot, so this pair
+of runs exists for every stamp in every clear time. None of these was built:
+
+| option | price |
+| --- | --- |
+| Prove nothing by a list that doesn't reach back to the host's first stamp ever | No list can show that, so nothing is ever proved. |
+| Doubt the first minutes of each list | It loses every proof of those minutes, and a longer jump passes. |
+| Keep the list on disk | It mends this case, where a sync found the jump before the power went. If the power goes first, nobody ever knew of the jump. Doubting all that follows an unclean stop would then void the host for good. |
+| Report windows to the servers | Likewise. |
+| Name the boot in each record | It is the only complete answer. But the records are the application's, and a span or an id has no room for it. |
+
+Whoever keeps a ledger often knows which boot wrote what, as from a log for each start, and can check each part by its own list. So
+[the manual](../docs/guarantees.md#assumptions) assumes that `order` has every boot's list, and the case stays as one that must end wrong.
+
 ## What is left
 
 - A stamp is placed by its value alone. If a list is lost by a reboot, a stamp that had jumped forward by more than the time until the next

@@ -10,9 +10,9 @@ crowded machine, and compared with 0.4.0. The machine's own clock was never step
 | `window_after_unseen_step_has_no_start` | After a freeze and a step with the agent down, the window began in 1970. It voided all of the host's stamps, in saved lists too. | began at the last sync | mended |
 | `lost_span_is_listed_as_clear` | A suspend before the next sync, or a resume from an older image of memory, left wrong stamps in clear time. Both false orders were proved. | had no list | mended |
 | `pair_trusts_a_list_with_a_gap` | `--pair` proved a false order by a stamp 6 s ahead, though the ledger showed that the host had lost a list. | had no list | mended |
-| `lost_list_hides_a_jump` | The same, with no other stamp of that boot in the ledger. | had no list | open |
-| `agent_beside_a_server_clears_a_freeze` | Two sites' servers froze for 2 s, and agents at second addresses of their machines bore the step out. 5,483 reads were out of order, and none with the servers' addresses. | wrong at any address | open |
-| `step_at_a_slow_poll_refuses_reads` | A small step refused reads beside a running agent. | refused none | open |
+| `lost_list_hides_a_jump` | The same, with no other stamp of that boot in the ledger. | had no list | [an assumption](a-list-of-doubtful-windows.md#why-a-lost-list-can-hide-a-jump) |
+| `agent_beside_a_server_clears_a_freeze` | Two sites' servers froze for 2 s, and agents at second addresses of their machines bore the step out. 5,483 reads were out of order, and none with the servers' addresses. | wrong at any address | [mended](hosts-bear-out-a-step.md#which-agents-are-hosts) |
+| `step_at_a_slow_poll_refuses_reads` | A small step refused reads beside a running agent. | refused none | [mended](bugs/steps/steps-that-no-handle-saw.md) |
 | `silent_fallback_leaves_receiver_unused` | With a sound receiver and an NTP server that never answers, a server that started after chronyd had no UTC after 20 s. Nothing in the code ends that wait. | good after 3 to 4 s | open |
 
 ### A list that may be incomplete
@@ -41,11 +41,11 @@ Of 20 steps, this many refused a read. A refusal lasted until the agent had woke
 | poll of 2 s, with 0.4.0's library | 5 ms back | 0 | |
 
 A reader takes a slot over 400 ms old for a sign that no agent runs. To mend that, the slot must say when its agent is next due, which widens the
-time in which steps can hide, or the agent must wake more often. Neither was built.
+time in which steps can hide, or the agent must wake more often. The second was built afterwards.
 
 ### The other two
 
-A server knows a machine by its IP address. Requests carry a boot id, but servers don't tell each other theirs, and that needs a new field.
+A server knew a machine by its IP address. Requests carry a boot id, but servers didn't tell each other theirs.
 
 To ignore an NTP source that has no sample would free the receiver. But a source that has replaced a dead one has none either, and the dead one may
 have numbered pulses before a step. That was not tried, and the wait was left.
