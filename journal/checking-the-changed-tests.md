@@ -20,7 +20,7 @@ The first reaches only restarts of processes, as 0.4.0's limit did. After reboot
 
 It also found something. Of seeds 1 to 1,500, seed 1475 now fails: after a true word for a restart of 2 s, hosts have 0.186 ms where the network allows 0.067.
 0.4.0 has 0.064 ms there, with no word. It fails with each of eight other seeds for the packets, so it is no chance. The likely cause, not traced, is that a word
-gives no credit for two holds. The limit stays.
+gives no credit for two holds. The limit stays, and `seed-1475` is an open case.
 
 ## The judge and the swarm
 
@@ -65,7 +65,7 @@ Reading could not show that the new leeway binds all that the old did. So a copy
 | --- | --- |
 | Width after a restart; restored disks beside slow wall clocks; `ATTACH` may fail; a step refuses reads without an agent | Looser by design. |
 | Frozen sites; copies of servers; disks that can't save | Stricter. |
-| A step back changes no span while the agent runs | Not kept: the open case `step_at_a_slow_poll_refuses_reads` is new in this release. |
+| `order --doubtful` needs the list of each boot | A new assumption, in place of a fix for `lost_list_hides_a_jump`, which stays open. 0.4.0 kept only the last window, so it promised no more. |
 | clang-tidy 22 | As strict. Of the checks that 19 listed, 22 lacks only the analyzer's internal ones, and those of `va_list`, which it renamed. The two that are off for C found nothing in C under 19. |
 | Stages | As strict, but for the upgrades from 0.1.0 to 0.3.0. The swarm has the same 300 seeds. |
 
