@@ -67,3 +67,8 @@ which in CI means a replay. The audit passed on those four cores. What this can'
 - clang-tidy 22 has over 40 more checks. Eleven had findings, all matters of taste or false, and are off with their
   reasons. Three old checks had grown: two to C and one to pointers. They are held to what version 19 did. The analyzer
   had one new finding, a null pointer that only an empty loop could leave.
+
+## After the first whole run
+
+It shared the machine with other work, and at times the hypervisor took 37% of the CPU. With half a core for each case, `wall_step_on_two_sites_too_wide` ended 0.15 ms past its limit. The audit,
+under ASan with eight cores, failed on widths. On a quiet machine the case was right four times of four, and the audit's release build passed. So a case now gets one core, those of wall steps two, and the audit runs alone again.

@@ -537,6 +537,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A renamed log went on growing](utc/renamed-utc-log-goes-on-growing.md)
 - [A restart during a dispute refused UTC](utc/restart-during-dispute-refuses-utc.md)
 - [A restart forgot a withdrawal](utc/restart-forgets-withdrawal.md)
+- [Eight cases set no scene on another machine](utc/scenes-that-depend-on-the-machine.md)
 - [A wrong reference overruled one that was added](utc/second-reference-is-overruled.md)
 - [A site's bounds on UTC rested on one server's log](utc/site-utc-rests-on-one-log.md)
 - [A small move while chronyd starts keeps a mended receiver wide](utc/small-move-keeps-mended-receiver-wide.md)

@@ -4,7 +4,8 @@ So its reads stay in order from then on (B1, C15).
 
 Trigger: hosts are 20 ms each way from three servers, behind a floor of 19 ms. The way back falls
 to 17.5 ms, and only the way out has up to 8 ms of jitter, as on a busy uplink. So one round trip in
-sixteen beats the floor. No clock misbehaves. The control has no jitter.
+sixteen beats the floor. Where the machine's own delays eat that margin, the way back falls further,
+until half of the hosts have seen a beat. No clock misbehaves. The control has no jitter.
 """
 
 import sys
@@ -20,12 +21,17 @@ with Net([3, 0], hosts=[1, 48], rtt_ms=40, flags=FLOOR, remote=False, burst=0, d
     near, *far = net.hosts
     until(lambda: all(net.width(host) < 5 for host in far), 10, "the floor is not in use")
     net.link(far, net.core, 1, 0 if "control" in sys.argv else 8000, both=False)
-    net.link(net.core, far, 0, 17500, both=False)
+    back_us = 17500
+    net.link(net.core, far, 0, back_us, both=False)
     dropped: set[str] = set()
     restored: set[str] = set()
     gaps: dict[str, float] = {}
     end = time.monotonic() + 20
     while time.monotonic() < end:
+        if len(dropped) < len(far) / 2 and back_us > 15500 and time.monotonic() > end - 17:
+            back_us -= 250
+            net.link(net.core, far, 0, back_us, both=False)
+            end = time.monotonic() + 20
         for host in far:
             earlier, later = net.now(host), net.now(near)
             if not earlier or not later:

@@ -42,7 +42,8 @@ class PerChronyd:
     def __format__(self, _: str) -> str:
         self.count += 1
         threading.Thread(target=receiver, args=[self.count], daemon=True).start()
-        return f"iburst\nrefclock SOCK /run/t/{self.count}.sock poll 2 rate 5 prefer"
+        refclock = f"refclock SOCK /run/t/{self.count}.sock poll 2 rate 5 prefer"
+        return f"iburst\n{references.KNOWN_RATE}\n{refclock}"
 
 
 def follows_pulses(n: int) -> bool:

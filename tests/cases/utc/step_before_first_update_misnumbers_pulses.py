@@ -44,7 +44,7 @@ class PerChronyd:
         self.count += 1
         threading.Thread(target=receiver, args=[self.count], daemon=True).start()
         pulses = f"refclock SOCK /run/t/{self.count}.sock poll 0 filter 1 prefer"
-        return f"iburst\n{pulses}\ndumpdir /run/t/dump{self.count}"
+        return f"iburst\n{references.KNOWN_RATE}\n{pulses}\ndumpdir /run/t/dump{self.count}"
 
 
 def follows_pulses(n: int) -> bool:
