@@ -34,16 +34,25 @@ Duration light_time(const Place& a, const Place& b) {
   return Duration{static_cast<int64_t>(metres / kLightMetresPerNs)};
 }
 
+std::optional<Duration> declared_floor(const Settings& settings, SiteId a, SiteId b) {
+  for (const DeclaredFloor& declared : settings.floors) {
+    const SiteId first = id_of(declared.site_a);
+    if ((first == a || first == b) && id_of(declared.site_b) == (first == a ? b : a))
+      return declared.floor;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+// No path beats light, but one may beat a floor that was measured on another.
+bool Settings::allows_all_paths(SiteId a, SiteId b) const {
+  return floors_hold_on_all_paths || declared_floor(*this, a, b).value_or(0ns) == 0ns;
+}
 
 Duration Settings::floor(SiteId a, SiteId b) const {
   if (a == b) return 0ns;
-  for (const DeclaredFloor& declared : floors) {
-    const SiteId first = id_of(declared.site_a);
-    if ((first == a || first == b) && id_of(declared.site_b) == (first == a ? b : a)) {
-      return declared.floor;
-    }
-  }
+  if (const auto declared = declared_floor(*this, a, b)) return *declared;
   const auto site_of = [](const Place& place) { return id_of(place.site); };
   const auto place_a = std::ranges::find(places, a, site_of);
   const auto place_b = std::ranges::find(places, b, site_of);

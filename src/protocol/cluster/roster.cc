@@ -12,6 +12,15 @@ uint64_t id_of(std::string_view name) {
   return std::max<uint64_t>(hash, 1);
 }
 
+PerScope<Duration> Settings::expected_in(SiteId site) const {
+  const auto in = [this](std::string_view scope) {
+    const auto found = std::ranges::find(expected_widths, scope, &ExpectedWidth::scope);
+    return found != expected_widths.end() ? found->half_width : kPromisedHalfWidth;
+  };
+  const Region* region = region_of(site);
+  return {{in("cluster"), region != nullptr ? in(region->name) : kPromisedHalfWidth, in("site")}};
+}
+
 const Member* Roster::find(ServerId id) const {
   const auto found = std::ranges::find(members, id, &Member::id);
   return found == members.end() ? nullptr : &*found;

@@ -96,12 +96,15 @@ struct ServerStatus {
   Duration lead{};                // of its lower edge over UTC, or else over its wall clock
   // The most that `recover --down-for` could take off its half-width.
   Duration creditable{};
+  // Members that answer its small datagrams, but not the largest; only in answer to a probe.
+  std::vector<ServerId> drops_large_to;
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
           distances, retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets,
           version, feature_level, keys,
-          later(utc, history, old_key_read_ago, unheard, slowest_poll, lead, creditable));
+          later(utc, history, old_key_read_ago, unheard, slowest_poll, lead, creditable,
+                drops_large_to));
   }
 };
 
