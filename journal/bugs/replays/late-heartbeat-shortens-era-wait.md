@@ -15,7 +15,11 @@ count the server must have its seat too, since an old disk makes any old entry l
 **Cost.** A server that restarts from its note during the wait counts from 0 until the next entry. If the steerer then fails too, and
 too few others hold the count, the wait begins again.
 
-**Left.** Two late entries, of which a blocking set had received neither, the first with a loss and the second with a word, would still
-keep the word. To close that, a vote must say which of the two proofs it has.
+**A second fix.** The first excepted entries with a word from those that prove a process. That was a condition, and left two holes. Two late entries, the first
+with a loss and the second with a word, still carried it through an election. And a follower acted on a word with no election at all: one late heartbeat
+with `--trust-hosts` let it take the time from a single host. A test of the quorum showed the word standing at both followers.
 
-**Tests.** `tests/cases/replays/late_heartbeat_shortens_era_wait.py` and `late_heartbeat_revives_word.py`.
+The rule is now that a word belongs to one term. Every election drops it, and a follower goes by it only once a majority has confirmed that term since its own
+start. The exception is gone. If the steerer dies in the second before the word takes effect, `recover` says that there is no time yet, and must be given again.
+
+**Tests.** `tests/cases/replays/late_heartbeat_shortens_era_wait.py` and `late_heartbeat_revives_word.py`, and `tests/quorum/word_test.cc`.

@@ -108,8 +108,9 @@ void Election::seek_proof(const Heartbeat& heartbeat) {
   if (head.position == started_with_ || head.position.epoch != last_leader_.epoch) return;
   if (last_leader_.first_news == 0) last_leader_.first_news = heartbeat.beat;
   const bool current = heartbeat.confirmed >= last_leader_.first_news;
-  // An entry that admits a loss claims nothing, however late it comes, unless it carries a word.
-  context_->proven |= current || (head.untried() && head.word == Word::none);
+  // An entry that admits a loss claims nothing, however late it comes.
+  context_->proven |= current || head.untried();
+  if (current) context_->confirmed_term = head.position.epoch;
   // It takes over the others' count of the time without frames. An earlier count would be void,
   // since copies may have steered while this server was down.
   if (current && context_->store.seated()) context_->store.count_frameless(heartbeat.frameless);
