@@ -1,0 +1,59 @@
+#pragma once
+
+// One term of steering the cluster's time, whose frames the quorum commits.
+
+#include "protocol/quorum/quorum.h"
+#include "protocol/recovery/eras.h"
+#include "protocol/recovery/saved_horizon.h"
+#include "protocol/server/steerer.h"
+
+namespace sc {
+
+class ClusterSteerer final : private Mandate {
+ public:
+  // `adopted` is the newest frame that the majority held at the election. The quorum must outlive
+  // this.
+  ClusterSteerer(ServerId self, Quorum& quorum, Frame adopted, uint64_t seed, LocalTime now)
+      : quorum_(&quorum), epoch_(quorum.epoch()), steerer_(self, std::move(adopted), seed, now) {}
+
+  void on_reply(ServerId from, ProbeReply reply, LocalTime now) {
+    steerer_.on_reply(from, std::move(reply), now);
+  }
+  // After each event.
+  void step(LocalTime now, Actions& actions, Mail& out);
+  LocalTime next_timer() const { return steerer_.next_timer(); }
+
+  Epoch epoch() const { return epoch_; }
+  // What it will do if its anchors go on having no time.
+  Step outlook(LocalTime now) const { return eras_.outlook(steerer_.frame(), *quorum_, now); }
+
+ private:
+  const std::shared_ptr<const Roster>& roster() const override { return quorum_->roster(); }
+  bool responsive(ServerId server, Duration within, LocalTime now) const override {
+    return quorum_->responsive(server, within, now);
+  }
+  bool committed() const override { return !quorum_->payload_incomplete() && quorum_->settled(); }
+  bool settled() const override { return quorum_->settled(); }
+  void on_probe() override { word_ = quorum_->down_for(); }
+  std::optional<Frame> propose(Framer& framer, const Frame& last, std::vector<ProbeReply> replies,
+                               const std::vector<ServerId>& anchors, Mail& out) override;
+  void on_announce() override;
+
+  std::optional<ClusterTime> steered_until(const Frame& last,
+                                           const std::vector<ProbeReply>& replies);
+  bool awaits_sites(const Frame& first);
+
+  Quorum* quorum_;
+  Epoch epoch_;
+  Steerer steerer_;
+  Eras eras_;
+  SavedHorizon saved_horizon_;
+  std::optional<LocalTime> founding_since_;
+  std::optional<DownFor> word_;      // an operator's, which came before this round's probes
+  std::optional<DownFor> credited_;  // by the newest frame, until that is committed
+  // Of the step that is under way.
+  LocalTime now_;
+  Actions* actions_ = nullptr;
+};
+
+}  // namespace sc
