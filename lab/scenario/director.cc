@@ -40,7 +40,7 @@ struct State {
 // Without `for_s`, these are over as soon as they are done.
 bool is_momentary(Action action) {
   return action == Action::jump || action == Action::transfer || action == Action::rotate_keys ||
-         action == Action::recover;
+         action == Action::recover || action == Action::raise_level;
 }
 
 void impose_on_link(const Fault& fault, Situation& situation) {

@@ -133,6 +133,7 @@ enum class Action : uint8_t {
   anchor_sites,  // changes that setting, and perhaps anchors_per_site
   regions,       // changes that setting
   recover,       // `spanclock recover`
+  raise_level,   // to the highest feature level; never undone
 };
 
 enum class DiskFate : uint8_t { kept, empty, old, torn, corrupt, init };

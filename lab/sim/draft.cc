@@ -17,7 +17,9 @@ constexpr double kCalmEndSeconds = 6;
 // Writes one table of the file at a time, and notes what later ones depend on.
 class Drafter {
  public:
-  explicit Drafter(uint64_t seed) : seed_(seed), dice_(random_for(seed, "swarm")) {}
+  Drafter(uint64_t seed, uint32_t feature_level) : seed_(seed), dice_(random_for(seed, "swarm")) {
+    shape_.feature_level = feature_level;
+  }
 
   Draft draw() {
     draw_shape();
@@ -90,6 +92,7 @@ class Drafter {
 
   void write_settings() {
     table("[settings]");
+    key("feature_level", shape_.feature_level);
     shape_.oscillator_ppm = dice_.one_of({100, 100, 100, 20, 500});
     key("oscillator_ppm", shape_.oscillator_ppm);
     // A low limit makes refusals, and the wait for a new era, happen within seconds.
@@ -244,6 +247,8 @@ std::string draw_regions(const Shape& shape, Dice& dice) {
   return fmt::format("[{}]", fmt::join(regions, ", "));
 }
 
-Draft draw_scenario(uint64_t seed) { return Drafter(seed).draw(); }
+Draft draw_scenario(uint64_t seed, uint32_t feature_level) {
+  return Drafter(seed, feature_level).draw();
+}
 
 }  // namespace sc::lab

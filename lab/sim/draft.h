@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/cluster/roster.h"
 #include "sim/dice.h"
 
 namespace sc::lab {
@@ -19,7 +20,7 @@ struct Draft {
   std::string text() const;
 };
 
-Draft draw_scenario(uint64_t seed);
+Draft draw_scenario(uint64_t seed, uint32_t feature_level = kFoundingLevel);
 
 // What the faults need to know of the cluster that they are drawn for.
 struct Shape {
@@ -40,6 +41,7 @@ struct Shape {
   int servers = 0;
   int hosts = 0;
   int oscillator_ppm = 100;
+  uint32_t feature_level = kFoundingLevel;
   bool accident_prone = false;
   double readable_s = 0;  // until an old span must have passed the refusal limit
 

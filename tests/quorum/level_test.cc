@@ -11,14 +11,14 @@ TEST(FeatureLevel, RisesNoHigherThanEveryMemberOffersAndNeverFalls) {
   Story world({.members = 3});
   EXPECT_THAT(change(world, 0, Settings{.feature_level = kFeatureLevel + 1}).text,
               HasSubstr("upgrade it first"));
-  EXPECT_THAT(change(world, 0, Settings{.feature_level = kFeatureLevel - 1}), kRefused);
-  EXPECT_EQ(world.quorum(0).roster()->settings.feature_level, kFeatureLevel);
+  EXPECT_THAT(change(world, 0, Settings{.feature_level = kFoundingLevel - 1}), kRefused);
+  EXPECT_EQ(world.quorum(0).roster()->settings.feature_level, kFoundingLevel);
 }
 
 TEST(FeatureLevel, AServerThatWasRolledBackTooLateTakesNoPartAndKeepsItsDisk) {
   Story world({.members = 3});
   Roster later = *world.quorum(0).roster();
-  ++later.settings.feature_level;
+  later.settings.feature_level = kFeatureLevel + 1;
   const Bytes disk = founding_record(world.keys.cluster, later);
   world.kill(2);
   world[2].disk = disk;

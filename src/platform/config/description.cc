@@ -87,6 +87,8 @@ Settings read_settings(const Table& table, const std::vector<std::string>& sites
   settings.anchors_per_site =
       table.integer("anchors_per_site", kFewestAnchorsPerSite, kMostAnchorsPerSite)
           .value_or(settings.anchors_per_site);
+  settings.feature_level = table.integer("feature_level", kDatedErasLevel, kFeatureLevel)
+                               .value_or(settings.feature_level);
   return settings;
 }
 

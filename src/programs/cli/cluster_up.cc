@@ -197,8 +197,10 @@ void run_cluster_up(const ClusterUpOptions& options) {
   const Layout layout(options.dir);
   locks.push_back(claim(layout.folder()));
   const bool used = LocalCluster::found_in(layout);
-  const LocalCluster cluster = or_stop(used ? LocalCluster::load(layout)
-                                            : LocalCluster::create(layout, reshaped({}, options)));
+  const LocalCluster cluster =
+      or_stop(used ? LocalCluster::load(layout)
+                   : LocalCluster::create(layout, reshaped({}, options),
+                                          options.feature_level.value_or(kFoundingLevel)));
   if (reshaped(cluster.shape(), options) != cluster.shape()) {
     warn(fmt::format("{} holds a cluster of another shape, which goes on as it is",
                      layout.folder().native()));

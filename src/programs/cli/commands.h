@@ -193,6 +193,7 @@ struct ClusterUpOptions {
   std::optional<size_t> hosts;
   std::optional<size_t> sites;
   std::optional<double> drift_ppm;
+  std::optional<uint32_t> feature_level;  // at its founding
   Duration timeout = 120s;
 };
 

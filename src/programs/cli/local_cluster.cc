@@ -78,10 +78,13 @@ Result<LocalCluster> LocalCluster::load(const Layout& layout) {
        count("sites", 1, kMostSites), table.number("drift_ppm", 0, kMostLocalDriftPpm)}));
 }
 
-Result<LocalCluster> LocalCluster::create(const Layout& layout, const Shape& shape) {
+Result<LocalCluster> LocalCluster::create(const Layout& layout, const Shape& shape,
+                                          uint32_t feature_level) {
   LocalCluster cluster(layout, random_u64() >> 1, shape);
   const auto addresses = TRY(free_server_addresses(cluster.loopback(), shape.servers));
-  TRY(lay_out_cluster(layout, describe(shape, addresses), cluster.layout_options()));
+  Description description = describe(shape, addresses);
+  description.roster.settings.feature_level = feature_level;
+  TRY(lay_out_cluster(layout, description, cluster.layout_options()));
   TRY(replace_file(cluster.unfounded_mark(), {}, Sync::durable));
   TRY(replace_file(shape_file(layout), as_bytes(shape_text(cluster.id_, shape)), Sync::durable));
   return cluster;

@@ -31,7 +31,8 @@ class LocalCluster {
  public:
   static bool found_in(const Layout& layout);
   static Result<LocalCluster> load(const Layout& layout);
-  static Result<LocalCluster> create(const Layout& layout, const Shape& shape);
+  static Result<LocalCluster> create(const Layout& layout, const Shape& shape,
+                                     uint32_t feature_level);
 
   const Layout& layout() const { return layout_; }
   const Shape& shape() const { return shape_; }

@@ -5,6 +5,12 @@ namespace {
 
 constexpr const char* kGroup = "Setting up";
 
+void add_founding_level(CLI::App& command, std::optional<uint32_t>& level) {
+  add_value(command, "--feature-level", "N", level, "The feature level of a new cluster")
+      ->default_str(std::to_string(kFoundingLevel))
+      ->check(between(kDatedErasLevel, kFeatureLevel));
+}
+
 void add_init(CLI::App& app) {
   auto [command, options] =
       add_command(app, run_init,
@@ -23,6 +29,7 @@ void add_init(CLI::App& app) {
             "How fast cluster time may be steered [1.5 times that]");
   add_duration(flags, "--refuse-ms", options.settings.refuse, 1ms,
                "Reads fail past this half-width [250]");
+  add_founding_level(flags, options.settings.feature_level);
   add_value(command, "--chronyd", "IP:PORT", options.chronyd,
             "Where each reference for UTC asks its chronyd")
       ->capture_default_str();
@@ -50,6 +57,7 @@ that dies is not restarted. On a DIR used before, it carries on with that cluste
   add_value(command, "--drift-ppm", "PPM", options.drift_ppm,
             "Run on software clocks, alternately this fast and this slow")
       ->check(between(0, kMostLocalDriftPpm));
+  add_founding_level(command, options.feature_level);
   add_duration(command, "--timeout", options.timeout, 1s, "Give up if it isn't ready by then");
 }
 

@@ -9,7 +9,7 @@
 
 #include "common/time/span.h"
 #include "common/wire/keys.h"
-#include "protocol/cluster/roster.h"
+#include "protocol/cluster/scope_table.h"
 #include "protocol/utc/status.h"
 
 namespace sc {
@@ -121,6 +121,9 @@ struct Event {
   Epoch epoch = 0;
   uint64_t sequence = 0;
   std::string text;
+  // Whose steerer or frame it is. A site's or a region's `epoch` only tells one server's terms
+  // apart.
+  ScopeKey scope;
 };
 
 }  // namespace sc

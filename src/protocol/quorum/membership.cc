@@ -35,6 +35,11 @@ void Configuration::raise_version(Epoch epoch) {
 }
 
 void Configuration::leave_joint() {
+  for (const Seat& seat : seats) {
+    if (seat.transition != Transition::leaving || !scopes.has_voter(seat.member.id())) continue;
+    std::erase_if(scopes.former, [&](const Member& was) { return was.name == seat.member.name; });
+    scopes.former.push_back(seat.member);
+  }
   std::erase_if(seats, [](const Seat& seat) { return seat.transition == Transition::leaving; });
   for (Seat& seat : seats) seat.transition = Transition::staying;
 }

@@ -12,7 +12,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/cluster/roster.h"
+#include "protocol/cluster/scope_table.h"
 #include "protocol/quorum/pieces.h"
 #include "protocol/quorum/register.h"
 
@@ -37,18 +37,19 @@ struct Configuration {
   Epoch made_in = 0;     // the epoch that gave it that version
   Settings settings;
   std::vector<Seat> seats;
+  ScopeTable scopes;  // blank below kOwnScopesLevel
 
   Roster roster() const;
   // Gives the roster a version that no other roster has had, committed or not.
   void raise_version(Epoch epoch);
-  // Ends any joining or leaving.
+  // Ends any joining or leaving. A scope's voter that leaves is kept among the `former`.
   void leave_joint();
   void forget_empty_anchor_sites();
   // The same roster with every seat vacant. A server whose disk has lost the configuration that its
   // note names makes do with this. No steerer ever wrote it, so it stands for "seats unknown".
   Configuration without_seats() const;
 
-  void fields(auto& visit) { visit(version, made_in, settings, seats, later()); }
+  void fields(auto& visit) { visit(version, made_in, settings, seats, later(scopes)); }
   bool valid() const;
 };
 

@@ -1,0 +1,45 @@
+#include "protocol/cluster/scope_table.h"
+
+#include <algorithm>
+
+#include "common/base/vectors.h"
+
+namespace sc {
+
+std::vector<ServerId> VoterList::all() const {
+  std::vector<ServerId> voters = servers;
+  if (outsider != 0) voters.push_back(outsider);
+  return voters;
+}
+
+std::vector<ServerId> Electorate::all() const {
+  std::vector<ServerId> both = voters.all();
+  for (const ServerId voter : old.all()) {
+    if (!has(both, voter)) both.push_back(voter);
+  }
+  return both;
+}
+
+void ScopeFloor::raise(const ScopeFloor& other) {
+  if (other.era.id > era.id) era = other.era;
+  if (other.saved_horizon > saved_horizon) lead = other.lead;
+  saved_horizon = std::max(saved_horizon, other.saved_horizon);
+  hold = std::max(hold, other.hold);
+}
+
+const ScopeEntry* ScopeTable::find(ScopeKey key) const {
+  const auto found = std::ranges::find(entries, key, &ScopeEntry::key);
+  return found == entries.end() ? nullptr : &*found;
+}
+
+bool ScopeTable::has_voter(ServerId server) const {
+  return std::ranges::any_of(
+      entries, [&](const ScopeEntry& entry) { return has(entry.electorate.all(), server); });
+}
+
+const Member* ScopeTable::find_former(ServerId server) const {
+  const auto found = std::ranges::find(former, server, &Member::id);
+  return found == former.end() ? nullptr : &*found;
+}
+
+}  // namespace sc
