@@ -1,0 +1,20 @@
+#pragma once
+
+// How a scope's voters follow the roster: rules 6 and 10 of spec/scopes.md. Each function gives the
+// lists that it changes the generation `next`, and leaves `ScopeTable::written` to its caller.
+
+#include <vector>
+
+#include "protocol/cluster/scope_table.h"
+
+namespace sc {
+
+// Lists each scope that has a site which gives time, and begins a change wherever the roster calls
+// for other voters. Until that ends the old list stays, however often the new one is replaced.
+void follow_roster(ScopeTable& table, const Roster& roster, Generation next);
+
+// Takes servers that an operator has vouched to be down off the old lists, so that the others can
+// end those changes.
+void give_up_voters(ScopeTable& table, const std::vector<ServerId>& down, Generation next);
+
+}  // namespace sc
