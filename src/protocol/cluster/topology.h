@@ -16,6 +16,9 @@ class Topology {
   Topology() = default;
   explicit Topology(const Roster& roster);
 
+  // The same with no site in a region's scope or its own, for a steerer that pins one scope.
+  Topology without_narrower_scopes() &&;
+
   // 0 for a server that is no member.
   SiteId site_of(ServerId server) const;
   // At that IP address, on any port.

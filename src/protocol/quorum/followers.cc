@@ -298,13 +298,11 @@ Duration Followers::wall_at(size_t seat) const {
 }
 
 ClusterTime Followers::furthest_wall() const {
-  // A clock that leads the majority's by more is broken, and mustn't take the date with it.
-  constexpr Duration kFurthestLead = 1h;
   const Membership& membership = context_->membership();
   Duration furthest{};
   for (const size_t seat : membership.succession()) furthest = std::max(furthest, wall_at(seat));
   const Duration usual(membership.reached([&](size_t seat) { return wall_at(seat).count(); }));
-  return ClusterTime{usual == 0ns ? furthest : std::min(furthest, usual + kFurthestLead)};
+  return ClusterTime{usual == 0ns ? furthest : std::min(furthest, usual + kFurthestWallLead)};
 }
 
 std::optional<std::string> Followers::wall_in_dispute() const {

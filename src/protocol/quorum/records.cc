@@ -14,11 +14,13 @@ constexpr Magic kDiskMagic{'S', 'P', 'A', 'N', 'D', 'I', 'S', 'K'};
 constexpr Magic kNoteMagic{'S', 'P', 'A', 'N', 'N', 'O', 'T', 'E'};
 // Releases that only add later fields keep it.
 constexpr uint32_t kFormat = 3;
+// The same with votes in scopes, which a release that can't read them must not drop.
+constexpr uint32_t kFormatWithVotes = 4;
 
-Bytes wrap(const Magic& magic, const auto& value) {
+Bytes wrap(const Magic& magic, uint32_t format, const auto& value) {
   Bytes bytes;
   Encoder encoder{bytes};
-  encoder(magic, kFormat, value);
+  encoder(magic, format, value);
   encoder(digest_of(bytes));
   return bytes;
 }
@@ -43,20 +45,21 @@ std::optional<Unwrapped> unwrap(const Magic& expected, ByteView bytes) {
 }
 
 Wait unreadable(uint32_t format) {
-  const bool known = format == kFormat || format == kFormat2;
+  const bool known = format >= kFormat2 && format <= kFormatWithVotes;
   return {
-      known
-          ? "the stored state is intact, but this program can't decode it"
-          : fmt::format("the stored state has format {}, and this program reads formats {} and {}",
-                        format, kFormat2, kFormat),
+      known ? "the stored state is intact, but this program can't decode it"
+            : fmt::format("the stored state has format {}, and this program reads formats {} to {}",
+                          format, kFormat2, kFormatWithVotes),
       format < kFormat2 ? "run the release that wrote it, or take the upgrade step in the changelog"
                         : "run the release that wrote it, or empty the data directory and restart"};
 }
 
 }  // namespace
 
-Bytes written(const DiskRecord& record) { return wrap(kDiskMagic, record); }
-Bytes written(const NoteRecord& note) { return wrap(kNoteMagic, note); }
+Bytes written(const DiskRecord& record) {
+  return wrap(kDiskMagic, record.votes.empty() ? kFormat : kFormatWithVotes, record);
+}
+Bytes written(const NoteRecord& note) { return wrap(kNoteMagic, kFormat, note); }
 
 Digest digest_of_configuration(const std::optional<Configuration>& configuration) {
   return configuration ? digest_of(encode(*configuration)) : 0;
@@ -66,7 +69,8 @@ Digest digest_of_configuration(const std::optional<Configuration>& configuration
 Stored read_stored(ByteView disk, ByteView note) {
   Stored stored;
   if (const auto found = unwrap(kDiskMagic, disk)) {
-    if (found->format == kFormat) stored.disk = decode<DiskRecord>(found->body);
+    if (found->format == kFormat || found->format == kFormatWithVotes)
+      stored.disk = decode<DiskRecord>(found->body);
     if (found->format == kFormat2) stored.disk = disk_of_format2(found->body);
     if (!stored.disk) stored.obstacle = unreadable(found->format);
   } else {

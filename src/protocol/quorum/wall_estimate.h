@@ -11,6 +11,9 @@
 
 namespace sc {
 
+// A wall clock that leads the majority's by more is broken, and mustn't take the date with it.
+inline constexpr Duration kFurthestWallLead = 1h;
+
 struct WallEstimate {
   Era era;  // id 0: the server has never had the time
   Span span;

@@ -60,6 +60,23 @@ ClusterTime newest_basis(const Era& era, const std::vector<ProbeReply>& replies,
 
 }  // namespace
 
+History whole_history(const Frame& last, const std::vector<ProbeReply>& replies,
+                      std::optional<ClusterTime> steered_until) {
+  History whole{.frame = last, .steered_until = steered_until};
+  if (last.gap) whole.shown = newest_basis(last.era, replies, last.gap->end);
+  return whole;
+}
+
+History with_lost_frames(const Frame& last, const std::vector<ProbeReply>& replies,
+                         const Roster& roster, std::optional<ClusterTime> steered_until) {
+  const ClusterTime basis = newest_basis(last.era, replies, ClusterTime::max());
+  const ClusterTime reach = reach_of(last, replies, roster);
+  return {
+      .frame = last,
+      .lost_until = std::max({last.horizon, basis, std::min(reach, steered_until.value_or(reach))}),
+      .shown = basis};
+}
+
 History history_of(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum,
                    std::optional<ClusterTime> steered_until) {
   Era era = last.era;
@@ -67,18 +84,11 @@ History history_of(const Frame& last, const std::vector<ProbeReply>& replies, co
     if (reply.era.id > era.id && reply.report.times.cluster().span()) era = reply.era;
   // Hosts know of any frames that copies of these servers made, or that their disks have lost.
   const ClusterTime heard = quorum.watch().value_or(Watch{}).basis;
-  if (era == last.era && !quorum.payload_incomplete() && heard <= last.horizon) {
-    History whole{.frame = last, .steered_until = steered_until};
-    if (last.gap) whole.shown = newest_basis(era, replies, last.gap->end);
-    return whole;
-  }
-  // Frames may be missing, so only spans or an operator can say what they allow.
-  History history{era == last.era ? last : Frame{era}};
-  const ClusterTime basis = newest_basis(era, replies, ClusterTime::max());
-  const ClusterTime reach = reach_of(history.frame, replies, *quorum.roster());
-  history.lost_until =
-      std::max({history.frame.horizon, basis, std::min(reach, steered_until.value_or(reach))});
-  history.shown = std::max(basis, heard);
+  if (era == last.era && !quorum.payload_incomplete() && heard <= last.horizon)
+    return whole_history(last, replies, steered_until);
+  History history = with_lost_frames(era == last.era ? last : Frame{era}, replies, *quorum.roster(),
+                                     steered_until);
+  history.shown = std::max(history.shown, heard);
   return history;
 }
 

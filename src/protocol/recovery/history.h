@@ -11,8 +11,16 @@
 
 namespace sc {
 
-// For one round of reports. Its era is 0 if no server knows of one. `steered_until` is what
-// `horizon_by_word` made of the same round.
+// No frame has followed `last`.
+History whole_history(const Frame& last, const std::vector<ProbeReply>& replies,
+                      std::optional<ClusterTime> steered_until = std::nullopt);
+// Any frames may have, up to these replies. Only spans or an operator can say what they allow.
+History with_lost_frames(const Frame& last, const std::vector<ProbeReply>& replies,
+                         const Roster& roster,
+                         std::optional<ClusterTime> steered_until = std::nullopt);
+
+// The cluster's, for one round of reports. Its era is 0 if no server knows of one. `steered_until`
+// is what `horizon_by_word` made of the same round.
 History history_of(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum,
                    std::optional<ClusterTime> steered_until = std::nullopt);
 

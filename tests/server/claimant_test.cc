@@ -1,0 +1,313 @@
+// Voters and claimants under any order of messages, against the invariant of spec/scopes.pml.
+
+#include "protocol/server/claimant.h"
+
+#include <gtest/gtest.h>
+
+#include <bitset>
+#include <variant>
+
+#include "common/base/vectors.h"
+#include "protocol/server/voter.h"
+
+namespace sc {
+namespace {
+
+constexpr ScopeKey kKey{Scope::site, 7};
+constexpr Era kEra{1, 100, 150, 250ms};
+constexpr size_t kMostFrames = 256;
+constexpr ServerId kServers = 5;
+
+using Frames = std::bitset<kMostFrames>;
+
+// Any message may come late, twice or never. Voters restart, and the cluster replaces them once.
+class Trial {
+ public:
+  explicit Trial(uint64_t seed) : random_(seed) {
+    generations_[0].generation = {1, 1};
+    generations_[0].voters.servers = {1, 2, 3};
+    for (ServerId id = 1; id <= kServers; ++id) {
+      disks_[id] = {kKey};
+      voters_.emplace(id, Voter(disks_[id], random_()));
+      voters_.at(id).follow(generations_.back(), {}, true);
+    }
+    for (size_t n = 0; n < terms_.size(); ++n) begin_term(n);
+  }
+
+  void step() {
+    // One steerer at a time is the busier, or neither would keep its tokens for long enough.
+    if (random_.below(150) == 0) busier_ = 1 - busier_;
+    const size_t n = random_.below(10) == 0 ? 1 - busier_ : busier_;
+    const ServerId voter = 1 + random_.below(kServers);
+    const uint64_t draw = random_.below(1000);
+    for (uint64_t left = random_.below(5); left > 0; --left) deliver();
+    if (draw < 700) return call(n, voter);
+    if (draw < 860) return save(voter);
+    if (draw < 960) return terms_[n]->probed ? make_frame(*terms_[n]) : probe(*terms_[n]);
+    if (draw < 975) return terms_[n]->claimant.call_roll();
+    if (draw < 982) return restart(voter);
+    if (draw < 990) return voters_.at(voter).follow(generations_.back(), {}, true);
+    if (draw < 994) return begin_term(n);
+    change_voters();
+  }
+
+  size_t commits() const { return committed_.count(); }
+  size_t takeovers_with_credit = 0;
+  size_t frames_of_new_voters = 0;
+
+ private:
+  struct Made {
+    ClusterTime horizon;
+    Frames allows;
+    size_t probe = 0;
+    bool too_late = false;  // its voters had been replaced
+  };
+  struct Term {
+    Claimant claimant;
+    std::optional<size_t> last;
+    bool probed = false;
+    size_t probe = 0;
+  };
+  struct Packet {
+    size_t term = 0;
+    ServerId voter = 0;
+    std::variant<Join, Joined, Claim, Claimed> body;
+  };
+
+  void begin_term(size_t n) {
+    const size_t behind =
+        std::min<size_t>(random_.below(4) / 2 * (1 + random_.below(2)), generations_.size() - 1);
+    terms_[n] = Term{{kKey, generations_[generations_.size() - 1 - behind], random_()}};
+  }
+
+  void save(ServerId id) { voters_.at(id).on_saved(disks_[id] = voters_.at(id).record()); }
+
+  // Only one disk is ever lost, as the design assumes.
+  void restart(ServerId id) {
+    if (id == 1) disks_[id] = {kKey};
+    voters_.at(id) = Voter(disks_[id], random_());
+  }
+
+  void change_voters() {
+    const Electorate now = generations_.back();
+    const auto succeeded = [&](const auto& term) {
+      return term->claimant.electorate() == now && term->claimant.succeeded();
+    };
+    Electorate next = now;
+    ++next.generation.sequence;
+    next.old = now.joint() ? VoterList{} : now.voters;
+    next.voters.servers = {3, 4, 5};
+    if (generations_.size() == 1 || (now.joint() && std::ranges::any_of(terms_, succeeded)))
+      generations_.push_back(next);
+  }
+
+  void call(size_t n, ServerId voter) {
+    const Claimant& claimant = terms_[n]->claimant;
+    if (claimant.has_token(voter)) {
+      packets_.push_back({n, voter, claimant.claim_for(voter)});
+    } else if (has(claimant.electorate().all(), voter)) {
+      packets_.push_back({n, voter, claimant.join_for(voter)});
+    }
+  }
+
+  void probe(Term& term) {
+    term.claimant.on_probe();
+    term.probed = true;
+    term.probe = ++probes_;
+  }
+
+  // Horizons are random, since they don't order the frames of rivals.
+  void make_frame(Term& term) {
+    term.probed = false;
+    Claimant::Voters present = term.claimant.electorate().all();
+    std::erase(present, 1 + random_.below(2 * kServers));
+    const auto allowance = term.claimant.to_go_on(kEra.id, present);
+    if (!allowance || made_.size() == kMostFrames) return;
+    Made frame{.probe = term.probe};
+    if (term.last) frame = {made_[*term.last].horizon, made_[*term.last].allows, term.probe};
+    frame.allows.set(made_.size());
+    frame.too_late = generations_.size() == 3 && term.claimant.electorate() == generations_[0];
+    gaps_.push_back({term.probe, allowance->blind ? ClusterTime::max() : allowance->lost_until});
+    // Spans bound the horizon of any frame that was probed earlier, even one that is yet to be
+    // made.
+    const ClusterTime reach{1us * (term.probe + 5)};
+    frame.horizon = std::max({frame.horizon, allowance->lost_until.value_or(ClusterTime{}),
+                              allowance->blind ? reach : ClusterTime{}});
+    frame.horizon =
+        std::max(frame.horizon, ClusterTime{1us * (term.probe + random_.below(5))}) + 1ns;
+    term.last = made_.size();
+    made_.push_back(frame);
+    term.claimant.claim({.era = kEra, .horizon = frame.horizon}, 0ns, allowance->voters);
+  }
+
+  // By its rows, or by a gap that it or a frame that it builds on has opened.
+  bool allows_for(size_t later, size_t earlier) const {
+    for (size_t own = 0; own < made_.size(); ++own) {
+      if (made_[later].allows[own] &&
+          (own == earlier ||
+           (made_[earlier].probe < gaps_[own].probe && made_[earlier].horizon <= gaps_[own].until)))
+        return true;
+    }
+    return false;
+  }
+
+  void commit(size_t frame) {
+    if (committed_[frame]) return;
+    EXPECT_FALSE(made_[frame].too_late);
+    for (size_t other = 0; other < made_.size(); ++other) {
+      EXPECT_TRUE(!committed_[other] || allows_for(frame, other) || allows_for(other, frame));
+    }
+    committed_.set(frame);
+    const auto& until = gaps_[frame].until;
+    takeovers_with_credit += until && *until != ClusterTime::max() ? 1 : 0;
+    frames_of_new_voters += generations_.size() == 3 ? 1 : 0;
+  }
+
+  void deliver() {
+    if (packets_.empty()) return;
+    const bool replay = random_.below(16) == 0;
+    if (!replay && next_ == packets_.size()) return;
+    const size_t back = random_.below(std::min<size_t>(packets_.size(), 60));
+    const auto [n, from, body] = packets_[replay ? packets_.size() - 1 - back : next_++];
+    if (random_.below(6) == 0) return;
+    Voter& voter = voters_.at(from);
+    Term& term = *terms_[n];
+    if (const auto* join = std::get_if<Join>(&body)) {
+      if (const auto joined = voter.on_join(*join)) packets_.push_back({n, from, *joined});
+    } else if (const auto* claim = std::get_if<Claim>(&body)) {
+      if (const auto claimed = voter.on_claim(*claim, {})) packets_.push_back({n, from, *claimed});
+    } else if (const auto* joined = std::get_if<Joined>(&body)) {
+      term.claimant.on_answer(from, *joined);
+    } else {
+      term.claimant.on_answer(from, std::get<Claimed>(body));
+    }
+    if (term.claimant.committed()) commit(*term.last);
+  }
+
+  struct Gap {
+    size_t probe = 0;
+    std::optional<ClusterTime> until;
+  };
+
+  Random random_;
+  std::vector<Electorate> generations_{1};
+  std::map<ServerId, Voter> voters_;
+  std::map<ServerId, VoterRecord> disks_;
+  std::array<std::optional<Term>, 2> terms_;
+  std::vector<Packet> packets_;
+  size_t busier_ = 0;
+  size_t next_ = 0;
+  size_t probes_ = 0;
+  std::vector<Made> made_;
+  std::vector<Gap> gaps_;  // for each of those
+  Frames committed_;
+};
+
+TEST(Claims, OfTwoCommittedFramesOneAllowsForTheOther) {
+  size_t commits = 0;
+  size_t takeovers = 0;
+  size_t after_change = 0;
+  for (uint64_t seed = 1; seed <= 2000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Trial trial(seed);
+    for (int n = 0; n < 1500 && !HasFailure(); ++n) trial.step();
+    commits += trial.commits();
+    takeovers += trial.takeovers_with_credit;
+    after_change += trial.frames_of_new_voters;
+  }
+  EXPECT_GT(commits, 5000);
+  EXPECT_GT(takeovers, 200);
+  EXPECT_GT(after_change, 200);
+}
+
+// One claimant and three voters, with no packet lost.
+class Voting : public testing::Test {
+ protected:
+  Voting() {
+    for (const char* name : {"a", "b", "c"}) {
+      roster.members.push_back({name, "site"});
+      ids.push_back(id_of(name));
+      voters.emplace(id_of(name), Voter({kKey}, id_of(name)));
+    }
+    claimant.emplace(kKey, Electorate{{1, 1}, {ids}}, 1);
+  }
+
+  Voter& voter(size_t n) { return voters.at(ids[n]); }
+  void save(size_t n) { voter(n).on_saved(voter(n).record()); }
+  void join(size_t n, bool sure) {
+    voter(n).follow(claimant->electorate(), {}, sure);
+    save(n);
+    claimant->on_answer(ids[n], voter(n).on_join(claimant->join_for(ids[n])).value());
+  }
+  void call(size_t n, Duration now = {}) {
+    claimant->on_answer(ids[n],
+                        voter(n).on_claim(claimant->claim_for(ids[n]), LocalTime{now}).value());
+  }
+
+  Roster roster;
+  Claimant::Voters ids;
+  std::map<ServerId, Voter> voters;
+  std::optional<Claimant> claimant;
+};
+
+TEST_F(Voting, VotersThatHaveAllRestartedCountOnlyOnceAllAnswer) {
+  for (const size_t n : {0, 1, 2}) join(n, /*sure=*/false);
+  claimant->call_roll();
+  call(0);
+  call(1);
+  EXPECT_FALSE(claimant->trusted_majority(ids));
+  call(2);
+  EXPECT_TRUE(claimant->trusted_majority(ids));
+}
+
+TEST_F(Voting, TiesTakeEveryDiskEvenIfMostVotersAreSure) {
+  for (const size_t n : {0, 1, 2}) join(n, /*sure=*/true);
+  claimant->call_roll();
+  claimant->on_probe();
+  call(0);
+  call(1);
+  EXPECT_FALSE(claimant->after_full_roll(kEra.id, ids));
+  call(2);
+  EXPECT_TRUE(claimant->after_full_roll(kEra.id, ids));
+}
+
+TEST_F(Voting, AFrameWaitsForTheFloorOnMostDisks) {
+  for (const size_t n : {0, 1}) join(n, /*sure=*/true);
+  claimant->on_probe();
+  claimant->claim({.era = kEra, .horizon = ClusterTime{1h}}, 0ns, ids);
+  for (const size_t n : {0, 1}) call(n);
+  EXPECT_FALSE(claimant->committed());
+  for (const size_t n : {0, 1}) {
+    EXPECT_TRUE(voter(n).take_urgency());
+    save(n);
+    call(n);
+  }
+  EXPECT_TRUE(claimant->committed());
+}
+
+TEST_F(Voting, TheWaitTakesTwoCountersAndTheTokensFromBeforeIt) {
+  for (const size_t n : {0, 1}) join(n, /*sure=*/true);
+  claimant->begin_count();
+  join(2, /*sure=*/true);
+  claimant->on_probe();
+  for (const size_t n : {0, 1}) call(n);
+  call(0, 1h);
+  call(1, 1s);
+  EXPECT_EQ(claimant->counted(roster, Claimant::Since::wait), 1s);
+  EXPECT_TRUE(claimant->after_count({ids[0], ids[1]}));
+  EXPECT_FALSE(claimant->after_count({ids[0], ids[2]}));
+}
+
+TEST_F(Voting, ADiskWithALaterEraBarsATie) {
+  const ScopeSpan cluster{kClusterScope, kEra};
+  voter(0).follow(claimant->electorate(), {kEra}, true);
+  voter(0).tie({{cluster, std::nullopt, ScopeSpan{kKey.id, kEra}}});
+  join(0, /*sure=*/true);
+  EXPECT_EQ(claimant->ties().size(), 1);
+  voter(1).follow(claimant->electorate(), {.era = {.id = 2}}, true);
+  join(1, /*sure=*/true);
+  EXPECT_EQ(claimant->ties().size(), 0);
+}
+
+}  // namespace
+}  // namespace sc
