@@ -215,6 +215,7 @@ void World::enqueue(const Packet& request) {
 void World::arrive(const Packet& request) {
   FakeServer& server = servers[request.server];
   ++server.requests;
+  if (request.bytes.size() > server.largest_request) return;
   if (!server.up || !server.reachable || server.free_at > now_ + kLongestQueue) return;
   server.free_at = std::max(server.free_at, now_) + server.cost;
   server.worked += server.cost;
@@ -257,7 +258,13 @@ void World::answer(const Packet& request, Duration arrived) {
   }
   if (response.sighting) server.sightings.push_back(*response.sighting);
   if (response.reply.empty()) return;
-  const Packet reply{request.host, request.server, {response.reply.begin(), response.reply.end()}};
+  Packet reply{request.host, request.server, {response.reply.begin(), response.reply.end()}};
+  if (server.of_040 && request.bytes.size() < kDirectoryPacketOf040) {
+    const HostKeys keys = setup(0, {})->keys;
+    HostReply bare = open_reply(reply.bytes, keys).value();
+    bare.directory.reset();
+    reply.bytes = seal(Channel::host_reply, keys.cluster, keys.ring.front(), encode(bare), keys.id);
+  }
   if (on_reply) on_reply(reply);
   if (random_.fraction() >= loss) deliver(reply, flight(reply, 1 - outbound));
 }

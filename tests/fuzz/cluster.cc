@@ -198,7 +198,7 @@ void alter_packet(World& world, FuzzedDataProvider& input) {
 void act(World& world, FuzzedDataProvider& input) {
   switch (input.ConsumeIntegralInRange(0, 9)) {
     case 0:
-      world.next_packet().bytes = some_bytes(input, kLargestDatagram);
+      world.next_packet().bytes = some_bytes(input, kLargestReceived);
       break;
     case 1: {
       const auto channel = static_cast<Channel>(input.ConsumeIntegralInRange(1, 5));

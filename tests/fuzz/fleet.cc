@@ -14,7 +14,7 @@ namespace {
 
 template <class T>
 std::optional<T> drawn(FuzzedDataProvider& input) {
-  const std::string bytes = input.ConsumeRandomLengthString(kLargestDatagram);
+  const std::string bytes = input.ConsumeRandomLengthString(kLargestReceived);
   T value;
   Decoder decoder(as_bytes(bytes));  // NOLINT(misc-const-correctness): the call advances it
   decoder(value);

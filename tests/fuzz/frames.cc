@@ -13,7 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size < kLongestHeaders) return 0;
   const Redirected request = read_frame({data, size});
 
-  std::array<uint8_t, kLongestHeaders + kLargestDatagram> memory{};
+  std::array<uint8_t, kLongestHeaders + kLargestReceived> memory{};
   const size_t written = write_frame(request.flow.reversed(), request.payload, memory);
   const Redirected reply = read_frame({memory.data(), std::max(written, kLongestHeaders)});
   check(reply.flow.to == request.flow.from && reply.flow.from.port == request.flow.to.port &&

@@ -65,12 +65,12 @@ TEST_P(Udp, ABatchArrivesInOrderDespiteADatagramThatIsRefused) {
 
 TEST_P(Udp, AnOverlongDatagramIsNeverHandedOnInPart) {
   UdpSocket socket = open();
-  socket.send(socket.local(), Bytes(kLargestDatagram + 1, 1));
-  socket.send(socket.local(), Bytes(kLargestDatagram, 1));
+  socket.send(socket.local(), Bytes(kLargestReceived + 1, 1));
+  socket.send(socket.local(), Bytes(kLargestReceived, 1));
   const auto arrived = receive(socket, 2);
   ASSERT_EQ(arrived.size(), 2);
   EXPECT_EQ(arrived[0].text.size(), 0);
-  EXPECT_EQ(arrived[1].text.size(), kLargestDatagram);
+  EXPECT_EQ(arrived[1].text.size(), kLargestReceived);
 }
 
 TEST_P(Udp, AReceiveStampLeavesOutTheTimeInTheQueue) {

@@ -15,7 +15,9 @@ namespace {
 
 constexpr ClusterId kCluster = 0x0123456789abcdef;
 
-Bytes packet_of(ClusterId cluster) { return seal(Channel::server, cluster, Key{}, {}); }
+Bytes packet_of(ClusterId cluster, Channel channel = Channel::server) {
+  return seal(channel, cluster, Key{}, {});
+}
 
 // What the port is bound to, and where its datagrams come from.
 class Lanes : public testing::TestWithParam<std::pair<const char*, const char*>> {
@@ -59,14 +61,18 @@ TEST_P(Lanes, TheKernelSortsByClusterAndSource) {
   ASSERT_EQ(error_of(sort_into_lanes(lanes, kCluster, members)), "(no error)");
 
   EXPECT_EQ(lane_of(member, packet_of(kCluster)), Lane::members);
-  EXPECT_EQ(lane_of(stranger, packet_of(kCluster)), Lane::strangers);
+  EXPECT_EQ(lane_of(stranger, packet_of(kCluster)), Lane::other_paths);
+  EXPECT_EQ(lane_of(stranger, packet_of(kCluster, Channel::admin_request)), Lane::strangers);
   EXPECT_EQ(lane_of(member, packet_of(kCluster ^ 1)), Lane::garbage);
   EXPECT_EQ(lane_of(member, packet_of(kCluster ^ (1ULL << 63))), Lane::garbage);
   EXPECT_EQ(lane_of(member, Bytes{}), Lane::garbage);
 
   ASSERT_TRUE(sort_into_lanes(lanes, kCluster, {stranger.local()}));
-  EXPECT_EQ(lane_of(member, packet_of(kCluster)), Lane::strangers);
+  EXPECT_EQ(lane_of(member, packet_of(kCluster)), Lane::other_paths);
   EXPECT_EQ(lane_of(stranger, packet_of(kCluster)), Lane::members);
+
+  ASSERT_TRUE(sort_into_lanes(lanes, kCluster, {members.front()}));
+  EXPECT_EQ(lane_of(member, packet_of(kCluster)), Lane::strangers);
 }
 
 TEST_P(Lanes, OverflowingQueuesCostAMemberNothing) {

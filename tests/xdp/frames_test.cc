@@ -37,7 +37,7 @@ INSTANTIATE_TEST_SUITE_P(Ipv4AndIpv6, Frames, testing::Bool());
 
 TEST_P(Frames, OfEverySizeHaveRightChecksumsAndReadBack) {
   Random random(1);
-  for (Bytes payload(20); payload.size() <= kLargestDatagram; payload.push_back(random())) {
+  for (Bytes payload(20); payload.size() <= kLargestReceived; payload.push_back(random())) {
     const Bytes frame = frame_of(payload);
     const ByteView ip = ByteView{frame}.subspan(kEthernet, ip_size);
     const ByteView udp = ByteView{frame}.subspan(kEthernet + ip_size);
@@ -57,7 +57,7 @@ TEST_P(Frames, AFalseLengthGivesNoPayload) {
     frame[kEthernet + ip_size + 5] = length % 256;
     EXPECT_TRUE(read_frame(frame).payload.empty()) << length;
   }
-  const Bytes too_long = frame_of(Bytes(kLargestDatagram + 1));
+  const Bytes too_long = frame_of(Bytes(kLargestReceived + 1));
   EXPECT_TRUE(read_frame(too_long).payload.empty());
 }
 

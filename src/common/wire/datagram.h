@@ -8,8 +8,17 @@
 
 namespace sc {
 
-// What fits the smallest IPv6 MTU unfragmented.
-inline constexpr size_t kLargestDatagram = 1232;
+// Nothing that is sent needs more of a path than this, headers included.
+inline constexpr size_t kSmallestMtu = 1000;
+// What that leaves after the headers of IPv6 and UDP.
+inline constexpr size_t kLargestDatagram = kSmallestMtu - 48;
+// Release 0.4.0 sends up to this.
+inline constexpr size_t kLargestReceived = 1232;
+
+// Routers choose among parallel paths by a hash of the ports, so a server sends from this many.
+// Path 0 is its control port.
+inline constexpr size_t kPaths = 16;
+using PathNumber = uint8_t;
 
 struct Incoming {
   Address from;
@@ -21,6 +30,7 @@ struct Outgoing {
   Address to;
   Bytes bytes;
   uint64_t tag = 0;  // if not 0, the sender would like a Departure for this datagram
+  PathNumber path = 0;
 };
 
 // The kernel's transmit stamp. It may never come.

@@ -135,7 +135,7 @@ struct ReceiveBuffer::Slots {
     SocketAddress from;
     iovec vector;
     Ancillary ancillary;
-    std::array<uint8_t, kLargestDatagram> bytes;
+    std::array<uint8_t, kLargestReceived> bytes;
   };
 
   explicit Slots(size_t count) : slots(count), headers(count), received(count) {
@@ -246,7 +246,7 @@ size_t UdpSocket::send(std::span<const Sending> batch) const {
 }
 
 std::optional<TransmitStamp> UdpSocket::next_transmit_stamp() {
-  std::array<uint8_t, kLargestDatagram + 256> bytes;  // with the link's, IP's and UDP's headers
+  std::array<uint8_t, kLargestReceived + 256> bytes;  // with the link's, IP's and UDP's headers
   Ancillary ancillary;
   iovec vector{bytes.data(), bytes.size()};
   while (true) {

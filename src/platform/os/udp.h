@@ -21,7 +21,7 @@ inline const Address kAnyAddress{};  // every IPv4 and IPv6 address, on a port t
 struct Received {
   Address from;
   Ip to{};         // the local address it was sent to, on a socket bound to a wildcard
-  ByteView bytes;  // empty if the datagram was longer than kLargestDatagram
+  ByteView bytes;  // empty if the datagram was longer than kLargestReceived
   std::optional<Duration> stamp;
 };
 

@@ -93,7 +93,7 @@ Redirected read_frame(ByteView frame) {
   out.flow.from.port = ntohs(udp.source);
   out.flow.to.port = ntohs(udp.dest);
   const size_t size = ntohs(udp.len) - sizeof(udp);  // huge if the length is too small
-  if (size <= std::min(frame.size(), kLargestDatagram)) out.payload = frame.first(size);
+  if (size <= std::min(frame.size(), kLargestReceived)) out.payload = frame.first(size);
   return out;
 }
 

@@ -21,7 +21,7 @@ struct Flow {
 struct Redirected {
   Flow flow;             // without `to_link`
   Duration monotonic{};  // as in Arrival
-  ByteView payload;      // empty if the lengths are false, or it is longer than kLargestDatagram
+  ByteView payload;      // empty if the lengths are false, or it is longer than kLargestReceived
 };
 
 // Reads a frame from redirect.bpf.c. Checksums are not verified: a virtual interface may never have

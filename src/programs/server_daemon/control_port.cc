@@ -11,8 +11,13 @@ constexpr int kQueueBytes = 1 << 20;
 }  // namespace
 
 Result<ControlPort> ControlPort::open(const Address& local, ClusterId cluster) {
-  return open_shared_port(local, kLanes, {.stamps = true, .receive_bytes = kQueueBytes})
-      .map([&](std::vector<UdpSocket> lanes) { return ControlPort(std::move(lanes), cluster); });
+  auto lanes = TRY(open_shared_port(local, kLanes, {.stamps = true, .receive_bytes = kQueueBytes}));
+  std::vector<UdpSocket> other_paths;
+  while (other_paths.size() < kPaths - 1) {
+    auto socket = TRY(open_for_sending({local.ip, 0}));
+    other_paths.push_back(std::move(socket));
+  }
+  return ControlPort(std::move(lanes), std::move(other_paths), cluster);
 }
 
 Result<> ControlPort::favour(const std::vector<Member>& members, SiteId site) {
@@ -52,7 +57,8 @@ std::optional<Duration> ControlPort::watch(std::span<pollfd, kLanes> fds) const 
 }
 
 bool ControlPort::send(const Outgoing& datagram, const Instant& before, const Ip& from) {
-  UdpSocket& sender = sender_to(datagram.to);
+  UdpSocket& sender =
+      datagram.path == 0 ? sender_to(datagram.to) : other_paths_.at(datagram.path - 1);
   uint64_t serial = 0;
   if (datagram.tag != 0) {
     serial = ++serial_;

@@ -4,7 +4,8 @@
 //
 // The kernel charges a datagram to its socket until it has left the machine, which for a neighbour
 // that answers no ARP takes seconds. So each member is sent to through a socket of its own, on the
-// same port, and can fill no other's buffer.
+// same port, and can fill no other's buffer. The sockets of the other paths are shared, since a
+// silent member is soon sent little through those.
 
 #include <array>
 #include <chrono>
@@ -69,12 +70,13 @@ class ControlPort {
     Instant before;
   };
 
-  ControlPort(std::vector<UdpSocket> lanes, ClusterId cluster)
-      : lanes_(std::move(lanes)), cluster_(cluster) {}
+  ControlPort(std::vector<UdpSocket> lanes, std::vector<UdpSocket> other_paths, ClusterId cluster)
+      : lanes_(std::move(lanes)), other_paths_(std::move(other_paths)), cluster_(cluster) {}
 
   UdpSocket& sender_to(const Address& to);
 
-  std::vector<UdpSocket> lanes_;  // the first also sends to all who are no members
+  std::vector<UdpSocket> lanes_;        // the first also sends to all who are no members
+  std::vector<UdpSocket> other_paths_;  // from path 1 on, on ports that the kernel picked
   // By the members' addresses. Each opens when first needed, and receives nothing.
   std::map<Address, std::optional<UdpSocket>> senders_;
   std::vector<UdpSocket*> stamping_;  // the sockets that have sent with a tag

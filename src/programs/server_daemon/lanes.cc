@@ -11,6 +11,7 @@ namespace {
 
 using Program = std::vector<sock_filter>;
 
+constexpr uint32_t kChannelOffset = 1;
 constexpr uint32_t kClusterOffset = 2;  // in a Header, after the version and the channel
 constexpr uint32_t kPortMixer = 0x9e3779b1;
 
@@ -33,12 +34,14 @@ sock_filter load_from_ip_header(uint16_t size, int offset) {
 }
 
 // Loads with `load`, and goes on only if `test` holds against `value`.
-void require(Program& program, sock_filter load, uint16_t test, uint32_t value) {
+void require(Program& program, sock_filter load, uint16_t test, uint32_t value,
+             Lane otherwise = Lane::garbage) {
   const sock_filter skip_next{static_cast<uint16_t>(BPF_JMP | test), 1, 0, value};
-  program.insert(program.end(), {load, skip_next, choose(Lane::garbage)});
+  program.insert(program.end(), {load, skip_next, choose(otherwise)});
 }
 
-// A packet with IP options gets some other hash, and so counts as a stranger's.
+// A packet with IP options gets some other hash, and so counts as a stranger's. The address is
+// left in the index register.
 void load_source(Program& program) {
   program.insert(program.end(),
                  {
@@ -56,6 +59,11 @@ void load_source(Program& program) {
                  });
 }
 
+bool attach(const UdpSocket& socket, int option, Program program) {
+  const sock_fprog attachment{static_cast<uint16_t>(program.size()), program.data()};
+  return setsockopt(socket.fd(), SOL_SOCKET, option, &attachment, sizeof(attachment)) == 0;
+}
+
 }  // namespace
 
 Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t count,
@@ -71,6 +79,13 @@ Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t cou
   return sockets;
 }
 
+Result<UdpSocket> open_for_sending(const Address& local) {
+  UdpSocket socket = TRY(UdpSocket::open(local, {.stamps = true}));
+  // A kernel that takes no filter is warned of when the lanes are sorted.
+  attach(socket, SO_ATTACH_FILTER, {step(BPF_RET | BPF_K, 0)});
+  return socket;
+}
+
 Result<> sort_into_lanes(const std::vector<UdpSocket>& lanes, ClusterId cluster,
                          const std::vector<Address>& members) {
   Program program;
@@ -84,11 +99,16 @@ Result<> sort_into_lanes(const std::vector<UdpSocket>& lanes, ClusterId cluster,
     program.push_back({BPF_JMP | BPF_JEQ, 0, 1, source_hash(member)});
     program.push_back(choose(Lane::members));
   }
+  require(program, step(BPF_LD | BPF_B | BPF_ABS, kChannelOffset), BPF_JEQ,
+          static_cast<uint32_t>(Channel::server), Lane::strangers);
+  program.push_back(step(BPF_MISC | BPF_TXA));
+  for (const Address& member : members) {
+    program.push_back({BPF_JMP | BPF_JEQ, 0, 1, word_at(member.ip, kIpv4Offset)});
+    program.push_back(choose(Lane::other_paths));
+  }
   program.push_back(choose(Lane::strangers));
 
-  const sock_fprog attachment{static_cast<uint16_t>(program.size()), program.data()};
-  if (setsockopt(lanes.front().fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &attachment,
-                 sizeof(attachment)) != 0) {
+  if (!attach(lanes.front(), SO_ATTACH_REUSEPORT_CBPF, std::move(program))) {
     return fail("the kernel won't sort control traffic ({}), so a flood could crowd it out",
                 last_error());
   }

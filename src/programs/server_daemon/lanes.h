@@ -1,6 +1,6 @@
 #pragma once
 
-// The control port is three sockets, and the kernel sorts each datagram into one of them. A flood
+// The control port is four sockets, and the kernel sorts each datagram into one of them. A flood
 // thus overflows a queue of its own, and never the one that carries heartbeats. The sorting looks
 // only at what a datagram claims: it decides priority, and authenticates nothing.
 
@@ -16,12 +16,16 @@ enum class Lane : uint8_t {
   members,    // with this cluster's id, from a member's control port
   strangers,  // with that id, from elsewhere: administrators, joiners, members behind a NAT
   garbage,
+  other_paths,  // a server's, from another port of a member's machine
 };
-inline constexpr size_t kLanes = 3;
+inline constexpr size_t kLanes = 4;
 
 // Sockets that share one address. Fails if any other socket has it, shared or not.
 Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t count,
                                                 UdpOptions options = {});
+
+// A socket that drops all that arrives, which would take the room of its transmit stamps.
+Result<UdpSocket> open_for_sending(const Address& local);
 
 // `lanes` are the kLanes sockets of one `open_shared_port`, and `members` the addresses that
 // members' datagrams come from.

@@ -9,6 +9,7 @@
 #include <set>
 #include <vector>
 
+#include "protocol/client/old_servers.h"
 #include "protocol/client/pool.h"
 
 namespace sc {
@@ -31,7 +32,7 @@ class Finder {
   const Pool& active() const { return is_away_ ? away_ : home_; }
 
   // With all but the host's own time.
-  HostRequest request(const Inquiry& inquiry) const;
+  HostRequest request(const Inquiry& inquiry);
   const Directory& directory() const { return ballot_.directory(); }
   // Rounds in a row with nobody to ask, or in which nobody gave time.
   uint32_t fruitless_rounds() const {
@@ -124,6 +125,7 @@ class Finder {
   Ballot ballot_;
   Pool home_;
   Pool away_;
+  OldServers old_servers_;
   Best best_;
   Race race_;
   std::vector<Entrant> entrants_;      // of this race and the last

@@ -9,7 +9,7 @@ namespace {
 using Kind = Outcome::Kind;
 
 // So that a forwarded reply fits one datagram.
-constexpr size_t kLongestText = 900;
+constexpr size_t kLongestText = kPieceSize;
 
 }  // namespace
 

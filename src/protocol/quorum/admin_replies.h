@@ -1,6 +1,6 @@
 #pragma once
 
-// Replies to administrators. One of up to 72 KiB takes as many datagrams as it needs, and arrives
+// Replies to administrators. One of up to 128 KiB takes as many datagrams as it needs, and arrives
 // if all of those do.
 
 #include <optional>

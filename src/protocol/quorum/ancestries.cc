@@ -8,8 +8,8 @@ namespace {
 // Each member's disk may be from another time.
 constexpr size_t kMostEntries = kMostServers;
 
-static_assert(sizeof(uint64_t) + kMostAncestors * sizeof(Branch) <=
-              size_t{kPiecesPerFetch} * kPieceSize);
+static_assert(kMostAncestors * sizeof(Branch) <= size_t{16} << 10,
+              "they are sent in one burst, which a socket's default buffer must hold");
 
 }  // namespace
 

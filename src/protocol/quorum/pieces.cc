@@ -54,7 +54,8 @@ std::vector<Fragment> cut_into_fragments(ByteView whole, size_t room) {
   check(room > overhead, "a datagram has room for a fragment");
   const Digest digest = digest_of(whole);
   std::vector<Fragment> fragments;
-  for (Piece& piece : cut_into_pieces(whole, std::min<size_t>(room - overhead, kPieceSize))) {
+  for (Piece& piece :
+       cut_into_pieces(whole, std::min<size_t>(room - overhead, kLargestReceivedPiece))) {
     fragments.push_back({digest, std::move(piece)});
   }
   check(fragments.size() <= kMostFragments, "a value fits its fragments");

@@ -15,9 +15,11 @@ using Digest = uint64_t;
 // Never 0. It guards against accidents alone.
 Digest digest_of(ByteView bytes);
 
-// Leaves a datagram 200 bytes for its header, its MAC and the message around the piece.
-inline constexpr uint32_t kPieceSize = 1024;
-inline constexpr uint32_t kMostPieces = 160;  // the largest valid roster takes 120
+// Leaves a datagram 152 bytes for its header, its MAC and the message around the piece.
+inline constexpr uint32_t kPieceSize = 800;
+inline constexpr uint32_t kLargestReceivedPiece = 1024;
+// Release 0.4.0 accepts 160, and the largest roster that it can hold takes 154.
+inline constexpr uint32_t kMostPieces = 208;
 
 struct Piece {
   uint32_t index = 0;
@@ -26,7 +28,8 @@ struct Piece {
 
   void fields(auto& visit) { visit(index, count, bytes); }
   bool valid() const {
-    return index < count && count <= kMostPieces && !bytes.empty() && bytes.size() <= kPieceSize;
+    return index < count && count <= kMostPieces && !bytes.empty() &&
+           bytes.size() <= kLargestReceivedPiece;
   }
 };
 
@@ -49,7 +52,8 @@ class Assembly {
 
 // Enough for the largest payload, though each of its datagrams also repeats the rest of the
 // message.
-inline constexpr uint32_t kMostFragments = 72;
+inline constexpr uint32_t kMostFragments = 160;
+inline constexpr uint32_t kMostFragmentsFor040 = 72;  // that release accepts no more
 
 // A piece that is sent unasked. It names its value, so that pieces from several attempts add up.
 struct Fragment {
@@ -65,7 +69,7 @@ struct Fragment {
 // Each encodes to `room` bytes at most.
 std::vector<Fragment> cut_into_fragments(ByteView whole, size_t room);
 
-// Collects the fragments of the values that were most lately heard of: 18 MiB of them at most.
+// Collects the fragments of the values that were most lately heard of: 40 MiB of them at most.
 class Reassembly {
  public:
   // A sender has a frame and a report or two on their way at once.

@@ -1,13 +1,20 @@
 #include "protocol/quorum/probes.h"
 
+#include "common/wire/codec.h"
+
 namespace sc::quorum {
 namespace {
 
 // A member is called again after half of this, so that a sound link never lapses during a look.
 constexpr Duration kHeardFor = 2s;
 constexpr Duration kBetweenProbes = 50ms;
-// Every release answers a challenge. The answer to round 0 would be passed on to the steerer.
-constexpr uint64_t kRound = 1;
+constexpr uint64_t kLargeRound = kRoundOfACall + 1;
+
+Packed large_challenge() {
+  AddressChallenge challenge{kLargeRound, Bytes(1)};
+  challenge.padding.resize(1 + kMessageRoom - encode(Message{challenge}).size());
+  return Packed(challenge);
+}
 
 }  // namespace
 
@@ -16,22 +23,35 @@ void Probes::probe() {
   if (now < probe_at_) return;
   probe_at_ = now + kBetweenProbes;
   listens_until_ = now + kHeardFor;
-  std::erase_if(heard_, [&](const auto& entry) { return now - entry.second >= kHeardFor; });
-  const Packed challenge(AddressChallenge{kRound});
-  for (const ServerId server : unheard_since(now - kHeardFor / 2))
-    context_->transport.send(server, challenge);
+  const auto call = [&](Times& answered, const Packed& challenge) {
+    std::erase_if(answered, [&](const auto& entry) { return now - entry.second >= kHeardFor; });
+    for (const ServerId server : members_without(answered, now - kHeardFor / 2))
+      context_->transport.send(server, challenge);
+  };
+  call(heard_, Packed(AddressChallenge{kRoundOfACall}));
+  call(answered_large_, large_challenge());
 }
 
-void Probes::hear(const Sender& sender) {
-  if (context_->now < listens_until_ && sender.via == 0) heard_[sender.server] = context_->now;
+void Probes::hear(const ReceivedMessage& received) {
+  if (context_->now >= listens_until_ || received.sender.via != 0) return;
+  heard_[received.sender.server] = context_->now;
+  const auto* claim = std::get_if<AddressClaim>(&received.message);
+  if (claim != nullptr && claim->round == kLargeRound)
+    answered_large_[received.sender.server] = context_->now;
 }
 
-std::vector<ServerId> Probes::unheard_since(LocalTime since) const {
+void Probes::describe(ServerStatus& status) const {
+  status.unheard = members_without(heard_);
+  status.drops_large_to = members_without(answered_large_);
+  std::erase_if(status.drops_large_to, [this](ServerId to) { return !heard_.contains(to); });
+}
+
+std::vector<ServerId> Probes::members_without(const Times& times, LocalTime since) const {
   std::vector<ServerId> servers;
   if (!context_->store.roster()) return servers;
   for (const Member& member : context_->store.roster()->members) {
-    const auto heard = heard_.find(member.id());
-    if (member.id() != context_->self && (heard == heard_.end() || heard->second < since))
+    const auto time = times.find(member.id());
+    if (member.id() != context_->self && (time == times.end() || time->second < since))
       servers.push_back(member.id());
   }
   return servers;

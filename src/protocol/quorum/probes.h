@@ -1,7 +1,8 @@
 #pragma once
 
 // Followers have nothing to say to each other until their steerer stops, so a cut between them
-// shows only when it is too late. An administrator can have them call each other before that.
+// shows only when it is too late. An administrator can have them call each other before that, with
+// a small datagram and with the largest.
 
 #include <map>
 
@@ -15,15 +16,19 @@ class Probes {
 
   // Calls the members that are unheard, or soon would be.
   void probe();
-  void hear(const Sender& sender);
-  // The members that have sent nothing directly, in the last moments of probing.
-  std::vector<ServerId> unheard() const { return unheard_since(LocalTime::min()); }
+  void hear(const ReceivedMessage& received);
+  // Fills in `unheard` and `drops_large_to`, by the last moments of probing.
+  void describe(ServerStatus& status) const;
 
  private:
-  std::vector<ServerId> unheard_since(LocalTime since) const;
+  using Times = std::map<ServerId, LocalTime>;
+
+  std::vector<ServerId> members_without(const Times& times,
+                                        LocalTime since = LocalTime::min()) const;
 
   Context* context_;
-  std::map<ServerId, LocalTime> heard_;
+  Times heard_;
+  Times answered_large_;
   LocalTime probe_at_;
   LocalTime listens_until_;
 };

@@ -1,5 +1,6 @@
 #include "protocol/quorum/transport.h"
 
+#include <bit>
 #include <iterator>
 
 #include "common/wire/codec.h"
@@ -8,7 +9,8 @@
 namespace sc::quorum {
 namespace {
 
-constexpr size_t kMessageRoom = kLargestDatagram - kHeaderSize - sizeof(Envelope) - kMacSize;
+constexpr size_t kMessageRoomOf040 = kMessageRoom + kLargestReceived - kLargestDatagram;
+constexpr uint32_t kFeatureLevelOf040 = 2;
 
 // The one field of a message that may be too large for a datagram. Null if it has none.
 Bytes* bulk_of(Message& message) {
@@ -29,22 +31,32 @@ Packed::Packed(Message message) {
   check(field != nullptr, "only a payload or a body outgrows a datagram");
   const Bytes bulk = std::exchange(*field, {});
   const Bytes rest = encode(message);
-  for (const Fragment& fragment : cut_into_fragments(bulk, kMessageRoom - rest.size())) {
-    Encoder{datagrams.emplace_back(rest)}(fragment);
-  }
+  const auto cut = [&](size_t room, std::vector<Bytes>& into) {
+    for (const Fragment& fragment : cut_into_fragments(bulk, room - rest.size()))
+      Encoder{into.emplace_back(rest)}(fragment);
+  };
+  cut(kMessageRoom, datagrams);
+  if (datagrams.size() > kMostFragmentsFor040) cut(kMessageRoomOf040, for_040);
 }
 
 Transport::Transport(const ServerSetup& setup, const Store& store)
-    : store_(&store), self_(setup.self.id()), site_(setup.self.site_id()), keys_(setup.keys) {}
+    : store_(&store),
+      self_(setup.self.id()),
+      site_(setup.self.site_id()),
+      own_(setup.self),
+      keys_(setup.keys),
+      random_(Random{setup.random_seed}()) {}
 
 std::optional<ReceivedMessage> Transport::open(const Incoming& packet) {
   const auto opened = open_sealed(packet.bytes, Channel::server, keys_.cluster, keys_.server);
   Decoder decoder(opened ? opened->body : ByteView{});
   Envelope envelope;
   decoder(envelope);
-  const bool sound = decoder.ok() && packet.bytes.size() <= kLargestDatagram;
+  const bool sound = decoder.ok() && packet.bytes.size() <= kLargestReceived;
+  const Address source = sound ? follow_mark(packet, envelope) : packet.from;
   if (sound && envelope.via == self_ && envelope.to != self_) {
-    if (const auto port = port_of(envelope.to)) post(*port, envelope, decoder.rest());
+    const std::array rest{Bytes(decoder.rest().begin(), decoder.rest().end())};
+    if (const auto port = port_of(envelope.to)) post(*port, envelope, rest);
     return std::nullopt;
   }
   if (sound && envelope.from == self_) return std::nullopt;  // it is among its own seeds
@@ -60,7 +72,7 @@ std::optional<ReceivedMessage> Transport::open(const Incoming& packet) {
   if (fragment && !make_whole(envelope.from, message, *fragment)) return std::nullopt;
   if (const auto* spread = std::get_if<SpreadFragment>(&message))
     return on_spread(envelope.from, *spread);
-  ReceivedMessage received{{envelope.from, envelope.via, packet.from}, std::move(message)};
+  ReceivedMessage received{{envelope.from, envelope.via, source}, std::move(message)};
   const auto* heartbeat = std::get_if<Heartbeat>(&received.message);
   if (heartbeat == nullptr || heartbeat->spread == 0) return received;
   if (add_payload(received)) {
@@ -102,9 +114,14 @@ std::optional<ReceivedMessage> Transport::on_spread(ServerId steerer,
 }
 
 void Transport::spread(ByteView payload, const std::vector<std::vector<ServerId>>& groups) {
-  const size_t around = encode(Message{SpreadFragment{std::vector<ServerId>(kMostOnward)}}).size() -
+  size_t onward = 0;
+  for (const std::vector<ServerId>& group : groups) onward = std::max(onward, group.size() - 1);
+  const size_t around = encode(Message{SpreadFragment{std::vector<ServerId>(onward)}}).size() -
                         encode(Fragment{}).size();
-  for (const Fragment& fragment : cut_into_fragments(payload, kMessageRoom - around)) {
+  std::vector<Fragment> fragments = cut_into_fragments(payload, kMessageRoom - around);
+  if (fragments.size() > kMostFragmentsFor040 && may_have_040())
+    fragments = cut_into_fragments(payload, kMessageRoomOf040 - around);
+  for (const Fragment& fragment : fragments) {
     for (const std::vector<ServerId>& group : groups)
       send(group.front(), Packed(SpreadFragment{{group.begin() + 1, group.end()}, fragment}));
   }
@@ -133,10 +150,12 @@ std::optional<ForwardedRequest> Transport::open_admin(const Incoming& packet) {
   return ForwardedRequest{{packet.from, opened->key->generation}, std::move(*request)};
 }
 
-void Transport::send(ServerId to, const Packed& message, ServerId via, uint64_t tag) {
-  if (const auto port = port_of(via != 0 ? via : to)) {
-    post(*port, {self_, to, via}, message, tag);
-  }
+void Transport::send(ServerId to, const Packed& message, ServerId via) {
+  if (const auto port = port_of(via != 0 ? via : to)) post(*port, {self_, to, via}, message);
+}
+
+void Transport::send_timed(ServerId to, const Packed& message, uint64_t tag) {
+  if (const auto port = port_of(to)) post(*port, {self_, to, 0}, message, Timed{tag});
 }
 
 void Transport::send_any(ServerId to, const Packed& message, LocalTime now) {
@@ -183,6 +202,10 @@ void Transport::drop_outdated_redirects() {
   });
 }
 
+bool Transport::may_have_040() const {
+  return !store_->roster() || store_->roster()->settings.feature_level <= kFeatureLevelOf040;
+}
+
 const Member* Transport::listed(ServerId server) const {
   const Seat* seat = store_->membership() ? store_->membership()->find(server) : nullptr;
   return seat != nullptr ? &seat->member : nullptr;
@@ -198,19 +221,72 @@ std::optional<Address> Transport::port_of(ServerId server) const {
   return member != nullptr ? std::optional{port_of(*member)} : std::nullopt;
 }
 
-void Transport::post(const Address& port, const Envelope& envelope, const Packed& message,
-                     uint64_t tag) {
-  for (const Bytes& datagram : message.datagrams) {
-    post(port, envelope, datagram, std::exchange(tag, 0));
-  }
+Paths& Transport::paths_to(ServerId member) {
+  const auto [entry, is_new] = paths_.try_emplace(member);
+  if (is_new) std::erase_if(paths_, [this](const auto& old) { return !find(old.first); });
+  return entry->second;
 }
 
-void Transport::post(const Address& port, const Envelope& envelope, ByteView datagram,
-                     uint64_t tag) {
+// Returns where the datagram's sender listens.
+Address Transport::follow_mark(const Incoming& packet, const Envelope& envelope) {
+  const auto mark = std::bit_cast<PathMark>(peek(packet.bytes).value().host_key);
+  if (mark.control_port == 0) return packet.from;
+  const ServerId hop = envelope.via != 0 && envelope.via != self_ ? envelope.via : envelope.from;
+  if (find(hop) != nullptr) paths_to(hop).hear(mark, patience_);
+  return mark.taken == 1 ? packet.from : Address{packet.from.ip, mark.control_port};
+}
+
+void Transport::post(const Address& port, const Envelope& envelope, const Packed& message,
+                     std::optional<Timed> timed) {
+  const bool larger = !message.for_040.empty() && may_have_040();
+  post(port, envelope, larger ? message.for_040 : message.datagrams, timed);
+}
+
+void Transport::post(const Address& port, const Envelope& envelope,
+                     std::span<const Bytes> datagrams, std::optional<Timed> timed) {
+  const auto send_by = [&](PathNumber path, PathMark mark) {
+    uint64_t tag = timed ? timed->tag : 0;
+    for (const Bytes& datagram : datagrams)
+      seal_into_outbox({port, {}, std::exchange(tag, 0), path}, envelope, datagram, mark);
+  };
+  const ServerId hop = envelope.via != 0 && envelope.via != self_ ? envelope.via : envelope.to;
+  const Member* member = store_->roster() ? find(hop) : nullptr;
+  const SiteId site = member != nullptr ? member->site_id() : 0;
+  // Order rests on the last of these: another path might beat a declared floor.
+  if (member == nullptr || port_of(*member) != port ||
+      !store_->roster()->settings.allows_all_paths(site_, site)) {
+    send_by(0, {});
+    return;
+  }
+  Paths& paths = paths_to(hop);
+  // A fragment that is passed on names only the steerer, so a mark would be taken for that one's.
+  if (envelope.from != self_ && envelope.via != self_) {
+    send_by(paths.steady(), {});
+    return;
+  }
+  const PathMark mark{own_.address_from(site).control().port, 0, paths.take_heard()};
+  const bool spreads = timed && site != site_;
+  const PathNumber path = spreads ? paths.any(random_) : paths.steady();
+  send_by(path, mark);
+  paths.on_sent(path, now_);
+
+  auto trial = paths.trial_in_silence(patience_);
+  if (!trial) trial = paths.trial_of_unused(spreads ? kPaths : 1);
+  if (!trial) return;
+  seal_into_outbox({port, {}, 0, *trial}, {self_, hop, 0},
+                   encode(Message{AddressChallenge{kRoundOfACall}}), mark);
+  paths.on_sent(*trial, now_);
+}
+
+void Transport::seal_into_outbox(Outgoing blank, const Envelope& envelope, ByteView datagram,
+                                 PathMark mark) {
   if (keys_.server.empty()) return;
+  if (mark.control_port != 0) mark.taken = static_cast<uint16_t>(1U << blank.path);
   Bytes body = encode(envelope);
   append(body, datagram);
-  outbox_.push_back({port, seal(Channel::server, keys_.cluster, keys_.server.front(), body), tag});
+  blank.bytes = seal(Channel::server, keys_.cluster, keys_.server.front(), body,
+                     std::bit_cast<uint64_t>(mark));
+  outbox_.push_back(std::move(blank));
 }
 
 }  // namespace sc::quorum

@@ -8,9 +8,12 @@
 #include <vector>
 
 #include "protocol/quorum/messages.h"
+#include "protocol/quorum/paths.h"
 #include "protocol/quorum/store.h"
 
 namespace sc::quorum {
+
+inline constexpr size_t kMessageRoom = kLargestDatagram - kHeaderSize - sizeof(Envelope) - kMacSize;
 
 // Where a message came from, and so the way back.
 struct Sender {
@@ -29,6 +32,8 @@ struct ReceivedMessage {
 struct Packed {
   explicit Packed(Message message);
   std::vector<Bytes> datagrams;
+  // Fewer and larger ones, if those are too many for release 0.4.0.
+  std::vector<Bytes> for_040;
 };
 
 class Transport {
@@ -36,6 +41,11 @@ class Transport {
   Transport(const ServerSetup& setup, const Store& store);
 
   void set_keys(const ServerKeys& keys) { keys_ = keys; }
+  // Before each event. A path that delivers nothing for `patience` is left.
+  void set_time(LocalTime now, Duration patience) {
+    now_ = now;
+    patience_ = patience;
+  }
   KeyStage key_stage() const { return KeyStage::of(keys_.server); }
   uint64_t rejected() const { return rejected_; }
 
@@ -44,7 +54,9 @@ class Transport {
   std::optional<ReceivedMessage> open(const Incoming& packet);
   std::optional<ForwardedRequest> open_admin(const Incoming& packet);
 
-  void send(ServerId to, const Packed& message, ServerId via = 0, uint64_t tag = 0);
+  void send(ServerId to, const Packed& message, ServerId via = 0);
+  // For a message whose delay is measured: directly, and to another site by any path that works.
+  void send_timed(ServerId to, const Packed& message, uint64_t tag);
   // Directly, and also through the relay that `to` was last reached by, if one is in use.
   void send_any(ServerId to, const Packed& message, LocalTime now);
   // To a control port, for servers that are on no known roster. `to` may be 0.
@@ -79,18 +91,34 @@ class Transport {
     LocalTime until;
   };
 
+  // What only `send_timed` asks for.
+  struct Timed {
+    uint64_t tag = 0;
+  };
+
+  bool may_have_040() const;
+  Paths& paths_to(ServerId member);
+  Address follow_mark(const Incoming& packet, const Envelope& envelope);
   const Member* listed(ServerId server) const;
   std::optional<Address> port_of(ServerId server) const;
   std::optional<ReceivedMessage> on_spread(ServerId steerer, const SpreadFragment& spread);
   bool add_payload(ReceivedMessage& heartbeat);
   bool make_whole(ServerId sender, Message& message, const Fragment& fragment);
-  void post(const Address& port, const Envelope& envelope, const Packed& message, uint64_t tag = 0);
-  void post(const Address& port, const Envelope& envelope, ByteView datagram, uint64_t tag = 0);
+  void post(const Address& port, const Envelope& envelope, const Packed& message,
+            std::optional<Timed> timed = std::nullopt);
+  void post(const Address& port, const Envelope& envelope, std::span<const Bytes> datagrams,
+            std::optional<Timed> timed = std::nullopt);
+  void seal_into_outbox(Outgoing blank, const Envelope& envelope, ByteView datagram, PathMark mark);
 
   const Store* store_;
   ServerId self_;
   SiteId site_;
+  Member own_;
   ServerKeys keys_;
+  Random random_;
+  LocalTime now_;
+  Duration patience_{};
+  std::map<ServerId, Paths> paths_;
   std::map<ServerId, Relay> relays_;
   std::map<ServerId, Redirect> redirects_;
   Reassembly reassembly_;

@@ -66,6 +66,8 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
       .site = listed, .anchors = anchors_digest(listed), .host_poll = roster_->settings.host_poll};
   if (const Region* region = roster_->settings.region_of(hosts_site))
     directory.region = region->name;
+  if (!roster_->settings.expected_widths.empty())
+    directory.expected = roster_->settings.expected_in(hosts_site);
   const ScopeId region = directory.scopes(hosts_site)[Scope::region];
   std::vector<Address> in_region;
   std::vector<Address> reserves;

@@ -1,36 +1,14 @@
 #pragma once
 
-// A server's polls of other servers: whom to ask, and which replies answer a poll that it sent.
+// Which other servers a server polls.
 // The number in a round is small, and does not grow with the cluster.
 
-#include <deque>
-#include <optional>
 #include <vector>
 
-#include "common/wire/datagram.h"
 #include "protocol/cluster/topology.h"
-#include "protocol/steering/messages.h"
+#include "protocol/server/sent_polls.h"
 
 namespace sc {
-
-// Those that await a reply. They are timed on one counter.
-class SentPolls {
- public:
-  void add(uint64_t nonce, ServerId server, LocalTime now);
-  void on_departure(const Departure& departure);
-  // The two messages of the exchange, if the reply is the first to a poll of that server.
-  std::optional<Link> on_reply(ServerId from, const PollReply& reply, LocalTime received);
-  size_t count_to(ServerId server) const;
-
- private:
-  struct Asked {
-    uint64_t nonce = 0;
-    ServerId server = 0;
-    LocalTime sent;
-  };
-
-  std::deque<Asked> asked_;
-};
 
 class Polls {
  public:

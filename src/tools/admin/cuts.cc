@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/wire/datagram.h"
+
 namespace sc {
 namespace {
 
@@ -59,6 +61,29 @@ std::optional<std::string> cut_warning(const ClusterView& view) {
   if (const auto needed = bridges_in(view); !needed.empty())
     text += fmt::format(", so no majority is left if {} stops", needed.front());
   return text + "; check the network and the firewall";
+}
+
+std::optional<std::string> mtu_warning(const ClusterView& view) {
+  std::vector<std::string> paths;
+  for (const auto& [server, status] : view.statuses) {
+    for (const ServerId other : status.drops_large_to) {
+      if (!view.answered(other)) continue;
+      paths.push_back(fmt::format("from {} to {}", view.roster.find(server)->name,
+                                  view.roster.find(other)->name));
+    }
+  }
+  if (paths.empty()) return std::nullopt;
+  std::ranges::sort(paths);
+  if (const size_t count = paths.size(); count > kMostCutsShown) {
+    paths.resize(kMostCutsShown);
+    paths.push_back(fmt::format("and on {} more paths", count - kMostCutsShown));
+  }
+  return fmt::format("large packets are dropped {}; raise the MTU there to {} bytes or more",
+                     fmt::join(paths, ", "), kSmallestMtu);
+}
+
+bool links_are_sound(const ClusterView& view) {
+  return cuts_in(view).empty() && !mtu_warning(view);
 }
 
 }  // namespace sc

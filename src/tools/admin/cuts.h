@@ -1,6 +1,6 @@
 #pragma once
 
-// Links between servers that are cut, in a view for which the servers have probed them.
+// Links between servers that are cut or narrow, in a view for which the servers have probed them.
 
 #include <optional>
 #include <set>
@@ -22,5 +22,10 @@ std::vector<std::string> bridges_in(const ClusterView& view);
 
 // Nothing, if nothing is cut.
 std::optional<std::string> cut_warning(const ClusterView& view);
+
+// Nothing, unless some link carries small datagrams and drops the largest.
+std::optional<std::string> mtu_warning(const ClusterView& view);
+
+bool links_are_sound(const ClusterView& view);
 
 }  // namespace sc

@@ -30,6 +30,10 @@ bool is_at(const Member& member, const Address& address) {
   return member.address == address || member.wan_address == address;
 }
 
+bool is_probing(const ServerStatus& status) {
+  return !status.unheard.empty() || !status.drops_large_to.empty();
+}
+
 }  // namespace
 
 Latest Latest::of(const ClusterView& view) {
@@ -207,7 +211,7 @@ void Survey::on_timer(LocalTime now, std::vector<AddressedRequest>& out) {
   for (size_t contact = 0; contact < contacts_.size(); ++contact) {
     const ServerId server = contacts_[contact].server;
     const Member* member = view_.roster.find(server);
-    if (!settled || !answers_.contains(server) || !answer_of(server).status.unheard.empty() ||
+    if (!settled || !answers_.contains(server) || is_probing(answer_of(server).status) ||
         (member != nullptr && in_doubt(*member)))
       ask(contact, ask_status(), out);
   }
@@ -351,14 +355,14 @@ bool Survey::complete() const {
   return roster_current() &&
          (view_.statuses.size() == view_.roster.members.size() || extent_ == Extent::steerer) &&
          (has(known_members_, view_.steerer()->id()) || outsiders_have_answered()) &&
-         cuts_in(view_).empty() &&
+         links_are_sound(view_) &&
          std::ranges::none_of(view_.roster.members,
                               [&](const Member& member) { return in_doubt(member); });
 }
 
 bool Survey::finished(LocalTime now) const {
   const Duration patience =
-      view_.steerer() != nullptr && cuts_in(view_).empty() ? kPatience : kPatienceWithoutSteerer;
+      view_.steerer() != nullptr && links_are_sound(view_) ? kPatience : kPatienceWithoutSteerer;
   return complete() || (roster_current() && now - last_news_ >= std::max(patience, longest_wait()));
 }
 

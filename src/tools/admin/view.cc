@@ -383,6 +383,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
   if (const auto silent = mapped(view.silent(), &Member::name); !silent.empty())
     warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
   if (const auto cut = cut_warning(view)) warnings.push_back(*cut);
+  if (const auto narrow = mtu_warning(view)) warnings.push_back(*narrow);
   for (const SiteSummary& site : summarize_sites(view))
     add_site_warnings(site, view.era(), warnings);
   for (const SitePair& pair : measured_pairs(view)) {
