@@ -85,6 +85,7 @@ TEST(Change, ItsReceiptsFitTheLargestHeartbeat) {
                               .receipts = {{std::vector<quorum::Receipt>(quorum::kMostReceipts)}}};
   heartbeat.head.history.branches.resize(quorum::kMostBranches);
   heartbeat.head.history.ancestry = 1;
+  std::ranges::generate(heartbeat.head.payload, Random{1});  // so that it can't be compressed
   EXPECT_LE(quorum::Packed(heartbeat).datagrams.size(), kMostFragments);
 }
 

@@ -1,6 +1,7 @@
 // Payloads, bodies and replies that take several datagrams.
 
 #include "common/wire/codec.h"
+#include "protocol/quorum/compression.h"
 #include "story.h"
 
 namespace sc::test {
@@ -11,6 +12,38 @@ Bytes noise(size_t size, uint64_t seed) {
   Bytes bytes(size);
   for (uint8_t& byte : bytes) byte = static_cast<uint8_t>(random());
   return bytes;
+}
+
+// Numbers that share their upper bytes, as the times of a frame do.
+Bytes near_times(size_t size, uint64_t seed) {
+  Bytes bytes = noise(size, seed);
+  for (size_t n = 8; n < size; ++n) bytes[n] = n % 8 < 3 ? bytes[n] : bytes[n - 8];
+  return bytes;
+}
+
+TEST(Compression, LosesNothing) {
+  for (size_t size = 0; size < 2 * kLargestPayload; size += 1 + size / 16) {
+    Bytes twice = noise(size / 2, size);
+    append(twice, Bytes(twice));
+    for (const Bytes& plain : {noise(size, size), near_times(size, size), Bytes(size), twice})
+      ASSERT_EQ(decompress(compress(plain), size), plain);
+  }
+}
+
+TEST(Compression, RefusesWhatIsMalformedOrTooLong) {
+  EXPECT_EQ(decompress(Bytes{0x12, 7, 1}, 9), (Bytes{7, 7, 7}));
+  for (const Bytes& bad : {Bytes{0x20, 7}, Bytes{0x12, 7}, Bytes{0x12, 7, 0}, Bytes{0x12, 7, 2},
+                           Bytes{0x12, 7, 0x80}, Bytes{0x19, 7, 1}})
+    EXPECT_FALSE(decompress(bad, 9));
+}
+
+TEST(Compression, SavesFragmentsOfTheSameValue) {
+  const Bytes value = near_times(8000, 1);
+  const auto fragments = cut_into_fragments(value, 800, Form::compressed);
+  EXPECT_LT(fragments.size(), cut_into_fragments(value, 800).size() * 3 / 4);
+  Reassembly reassembly;
+  for (const Fragment& fragment : fragments) reassembly.add(1, fragment);
+  EXPECT_THAT(reassembly.find(1, digest_of(value)), testing::Pointee(value));
 }
 
 // A payload's size, and how many commit in a minute at least. With no loss, 1,200 do.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/wire/codec.h"
+#include "protocol/quorum/compression.h"
 
 namespace sc {
 
@@ -49,10 +50,12 @@ Bytes Assembly::whole() const {
   return joined;
 }
 
-std::vector<Fragment> cut_into_fragments(ByteView whole, size_t room) {
+std::vector<Fragment> cut_into_fragments(ByteView whole, size_t room, Form form) {
   const size_t overhead = encode(Fragment{}).size();
   check(room > overhead, "a datagram has room for a fragment");
   const Digest digest = digest_of(whole);
+  const Bytes compressed = form == Form::compressed ? compress(whole) : Bytes{};
+  if (!compressed.empty() && compressed.size() < whole.size()) whole = compressed;
   std::vector<Fragment> fragments;
   for (Piece& piece :
        cut_into_pieces(whole, std::min<size_t>(room - overhead, kLargestReceivedPiece))) {
@@ -68,7 +71,10 @@ const Bytes* Reassembly::add(uint64_t sender, const Fragment& fragment) {
   value.assembly.add(fragment.piece);
   if (!value.assembly.complete()) return nullptr;
   Bytes whole = std::exchange(value.assembly, {}).whole();
-  if (digest_of(whole) != value.digest) return nullptr;
+  if (digest_of(whole) != value.digest) {
+    whole = decompress(whole, size_t{kMostFragments} * kLargestReceivedPiece).value_or(Bytes{});
+    if (whole.empty() || digest_of(whole) != value.digest) return nullptr;
+  }
   value.whole = std::move(whole);
   return &value.whole;
 }

@@ -66,8 +66,12 @@ struct Fragment {
   bool valid() const { return piece.count <= kMostFragments; }
 };
 
-// Each encodes to `room` bytes at most.
-std::vector<Fragment> cut_into_fragments(ByteView whole, size_t room);
+// Release 0.4.0 knows only the first. Nothing marks the second but that the digest, which is always
+// of the plain value, doesn't match.
+enum class Form : uint8_t { plain, compressed };
+
+// Each encodes to `room` bytes at most. A value that compression doesn't shorten stays plain.
+std::vector<Fragment> cut_into_fragments(ByteView whole, size_t room, Form form = Form::plain);
 
 // Collects the fragments of the values that were most lately heard of: 40 MiB of them at most.
 class Reassembly {

@@ -20,6 +20,13 @@ Bytes* bulk_of(Message& message) {
   return reply != nullptr && reply->newer ? &reply->newer->payload : nullptr;
 }
 
+// It would refuse more fragments, so a value of tens of kilobytes takes its own size of datagram.
+std::vector<Fragment> cut_for_040(ByteView bulk, size_t around) {
+  auto fragments = cut_into_fragments(bulk, kMessageRoom - around);
+  if (fragments.size() <= kMostFragmentsFor040) return fragments;
+  return cut_into_fragments(bulk, kMessageRoomOf040 - around);
+}
+
 }  // namespace
 
 Packed::Packed(Message message) {
@@ -31,12 +38,12 @@ Packed::Packed(Message message) {
   check(field != nullptr, "only a payload or a body outgrows a datagram");
   const Bytes bulk = std::exchange(*field, {});
   const Bytes rest = encode(message);
-  const auto cut = [&](size_t room, std::vector<Bytes>& into) {
-    for (const Fragment& fragment : cut_into_fragments(bulk, room - rest.size()))
-      Encoder{into.emplace_back(rest)}(fragment);
-  };
-  cut(kMessageRoom, datagrams);
-  if (datagrams.size() > kMostFragmentsFor040) cut(kMessageRoomOf040, for_040);
+  // A server of 0.4.0 that joins too late learns from a ballot that it must be upgraded.
+  const Form form = std::holds_alternative<VoteReply>(message) ? Form::plain : Form::compressed;
+  for (const Fragment& fragment : cut_into_fragments(bulk, kMessageRoom - rest.size(), form))
+    Encoder{datagrams.emplace_back(rest)}(fragment);
+  for (const Fragment& fragment : cut_for_040(bulk, rest.size()))
+    Encoder{for_040.emplace_back(rest)}(fragment);
 }
 
 Transport::Transport(const ServerSetup& setup, const Store& store)
@@ -118,9 +125,9 @@ void Transport::spread(ByteView payload, const std::vector<std::vector<ServerId>
   for (const std::vector<ServerId>& group : groups) onward = std::max(onward, group.size() - 1);
   const size_t around = encode(Message{SpreadFragment{std::vector<ServerId>(onward)}}).size() -
                         encode(Fragment{}).size();
-  std::vector<Fragment> fragments = cut_into_fragments(payload, kMessageRoom - around);
-  if (fragments.size() > kMostFragmentsFor040 && may_have_040())
-    fragments = cut_into_fragments(payload, kMessageRoomOf040 - around);
+  const auto fragments = may_have_040()
+                             ? cut_for_040(payload, around)
+                             : cut_into_fragments(payload, kMessageRoom - around, Form::compressed);
   for (const Fragment& fragment : fragments) {
     for (const std::vector<ServerId>& group : groups)
       send(group.front(), Packed(SpreadFragment{{group.begin() + 1, group.end()}, fragment}));
@@ -238,8 +245,8 @@ Address Transport::follow_mark(const Incoming& packet, const Envelope& envelope)
 
 void Transport::post(const Address& port, const Envelope& envelope, const Packed& message,
                      std::optional<Timed> timed) {
-  const bool larger = !message.for_040.empty() && may_have_040();
-  post(port, envelope, larger ? message.for_040 : message.datagrams, timed);
+  const bool old = !message.for_040.empty() && may_have_040();
+  post(port, envelope, old ? message.for_040 : message.datagrams, timed);
 }
 
 void Transport::post(const Address& port, const Envelope& envelope,

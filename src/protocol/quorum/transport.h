@@ -32,8 +32,7 @@ struct ReceivedMessage {
 struct Packed {
   explicit Packed(Message message);
   std::vector<Bytes> datagrams;
-  // Fewer and larger ones, if those are too many for release 0.4.0.
-  std::vector<Bytes> for_040;
+  std::vector<Bytes> for_040;  // the same for that release, if there are fragments
 };
 
 class Transport {
