@@ -28,19 +28,24 @@ Handback from_host(uint32_t ip, Duration error = 0ns, const Era& era = kEra,
 // A server that has rebooted, two seconds after its last frame.
 class HandingBack : public testing::Test {
  protected:
-  void add(const Handback& handback) { handbacks.add(handback, kNow, {}); }
+  void add(const Handback& handback) { handbacks.add(handback, kNow, {}, known.own_scopes); }
   void add_hosts(uint32_t count, Duration error = 0ns, const Era& era = kEra,
                  Duration half_width = 1ms) {
     for (uint32_t n = 0; n < count; ++n) add(from_host(++last_ip, error, era, half_width));
   }
   std::optional<Handbacks::Agreed> take(Duration after = 1s) {
+    for (auto& scope : known.scopes.all) {
+      scope.frame = &frame;
+      scope.backing = backing;
+      scope.era = kEra;
+    }
     return handbacks.take(kNow.ticks + after, known);
   }
   // Whether the hosts give the true time of `era`, as narrowly as honest ones know it.
   bool truth_wins(const Era& era = kEra, Duration after = 1s) {
     const auto agreed = take(after);
     const Span honest = aged(Span{kTrue, kTrue}.padded(1ms), after, after, era.rates());
-    return agreed && agreed->era == era && agreed->estimates.cluster()->span == honest &&
+    return agreed && agreed->eras.cluster() == era && agreed->estimates.cluster()->span == honest &&
            agreed->estimates.cluster()->basis == kTrue - 1s;
   }
 
@@ -51,8 +56,8 @@ class HandingBack : public testing::Test {
       .timelines = {
           {.id = kClusterScope,
            .rows = {{.site = kSite, .pin = {kTrue - 2s, kTrue - 2s + 2ms}, .reserve = 1ms}}}}};
-  Handbacks::Known known{
-      .frame = &frame, .site = kSite, .scopes = {{kClusterScope, kRegion, kSite}}};
+  Handbacks::Known known{.site = kSite, .scopes = {{{{kClusterScope}, {kRegion}, {kSite}}}}};
+  Handbacks::Backing backing;
   Handbacks handbacks;
   uint32_t last_ip = 100;
 };
@@ -77,7 +82,7 @@ TEST_F(HandingBack, AShortFreezeWidensWhatHostsGive) {
 
 TEST_F(HandingBack, HostsThatCannotReadGiveNothingEvenOnAnOperatorsWord) {
   for (const bool vouched : {false, true}) {
-    known.backing.hosts_vouched = vouched;
+    backing.hosts_vouched = vouched;
     add_hosts(2);
     add_hosts(vouched ? 0 : 5, 0ns, kEra, 251ms);
     EXPECT_EQ(take().has_value(), vouched);
@@ -92,7 +97,33 @@ TEST_F(HandingBack, OneClockAtThreeAddressesIsOneHost) {
     moved.clock = 7;
     add(moved);
   }
-  known.backing.frames_lost = true;
+  backing.frames_lost = true;
+  EXPECT_FALSE(take());
+}
+
+// It has been cut off for so long that it can read only in its site's scope.
+Handback from_cut_off_host(uint32_t ip, const Era& sites_era) {
+  Handback handback = from_host(ip, 0ns, kEra, 300ms);
+  handback.times[Scope::site] = from_host(ip).times.cluster();
+  handback.times[Scope::site].id = kSite;
+  if (sites_era != kEra) handback.own_eras[Scope::site] = sites_era;
+  return handback;
+}
+
+TEST_F(HandingBack, ASiteWithItsOwnSteererNeedsNoClusterTime) {
+  backing.frames_lost = true;
+  for (const bool own_scopes : {false, true}) {
+    known.own_scopes = own_scopes;
+    for (uint32_t ip = 1; ip <= 3; ++ip) add(from_cut_off_host(ip, kLaterEra));
+    const Handbacks::Agreed agreed = take().value_or(Handbacks::Agreed{});
+    EXPECT_FALSE(agreed.estimates.cluster());
+    EXPECT_EQ(agreed.estimates[Scope::site] && agreed.eras[Scope::site] == kLaterEra, own_scopes);
+  }
+}
+
+TEST_F(HandingBack, HostsInTwoErasOfASiteDoNotAddUp) {
+  backing.frames_lost = known.own_scopes = true;
+  for (uint32_t ip = 1; ip <= 3; ++ip) add(from_cut_off_host(ip, ip == 1 ? kEra : kLaterEra));
   EXPECT_FALSE(take());
 }
 
@@ -103,7 +134,7 @@ TEST_F(HandingBack, OneHostCountsOnce) {
 
 TEST_F(HandingBack, FewerThanThreeThatAgreeGiveNothingHoweverLongTheyHaveWaited) {
   for (const bool frames_lost : {false, true}) {
-    known.backing.frames_lost = frames_lost;
+    backing.frames_lost = frames_lost;
     for (const uint32_t hosts : {1, 2}) {
       add_hosts(hosts);
       EXPECT_FALSE(take(1min));
@@ -117,13 +148,13 @@ TEST_F(HandingBack, FewerThanThreeThatAgreeGiveNothingHoweverLongTheyHaveWaited)
 }
 
 TEST_F(HandingBack, OneHostIsEnoughOnAnOperatorsWord) {
-  known.backing.frames_lost = known.backing.hosts_vouched = true;
+  backing.frames_lost = backing.hosts_vouched = true;
   add_hosts(1);
   EXPECT_TRUE(truth_wins());
 }
 
 TEST_F(HandingBack, NeitherOfTwoVouchedHostsThatAreFarApartWins) {
-  known.backing.frames_lost = known.backing.hosts_vouched = true;
+  backing.frames_lost = backing.hosts_vouched = true;
   add_hosts(1, 60s);
   add_hosts(1);
   const Span span = take().value().estimates.cluster().value().span;
@@ -161,8 +192,7 @@ TEST_F(HandingBackScopes, EachNeedsThreeHostsOfItsOwn) {
 }
 
 TEST_F(HandingBackScopes, HostsDoNotOverruleTheServersSpanInOne) {
-  known.era = kEra;
-  known.spans[Scope::site] = Span{kTrue + 1s, kTrue + 1s}.padded(100us);
+  known.scopes[Scope::site].span = Span{kTrue + 1s, kTrue + 1s}.padded(100us);
   add_in(Scope::site, kSite, 3, 900us);
   EXPECT_FALSE(take().value().estimates[Scope::site]);
 }
@@ -171,7 +201,7 @@ TEST_F(HandingBack, AnEchoOfAnotherOscillatorOrFromBeforeAJumpProvesNothing) {
   Handback stale = from_host(1);
   stale.echo_replied = {8, kNow.ticks};
   add(stale);
-  handbacks.add(from_host(2), kNow, kNow.ticks + 1ns);
+  handbacks.add(from_host(2), kNow, kNow.ticks + 1ns, false);
   EXPECT_FALSE(take(5s));
 }
 
@@ -189,7 +219,7 @@ TEST_F(HandingBack, AnAddressHasOneVoteHoweverManyPortsAndKeysItUses) {
 
 TEST_F(HandingBack, HostsBehindOneAddressCountAsOneAndOutvoteEachOther) {
   for (const bool vouched : {false, true}) {
-    known.backing.hosts_vouched = vouched;
+    backing.hosts_vouched = vouched;
     for (uint16_t port = 0; port < 5; ++port) {
       Handback handback = from_host(1, port < 3 ? 0ms : port * 500ms - 1750ms);
       handback.from.port = port;
@@ -254,8 +284,7 @@ TEST_F(HandingBackAcrossSites, ASiteThatIsCutOffGoesByItsOwnHostsAndItsAnchorsCo
 }
 
 TEST_F(HandingBackAcrossSites, AServerThatHasASpanDoesNotWait) {
-  known.spans.cluster() = Span{kTrue, kTrue + 1s}.padded(100ms);
-  known.era = kEra;
+  known.scopes.cluster().span = Span{kTrue, kTrue + 1s}.padded(100ms);
   add_site(kSite, 3);
   EXPECT_TRUE(truth_wins(kEra, 400ms));
 }
@@ -267,8 +296,7 @@ TEST_F(HandingBackAcrossSites, OneKeyCannotCrowdOutOthersWithForgedSites) {
 }
 
 TEST_F(HandingBack, EightWrongHostsThatAskFirstDoNotOutvoteNine) {
-  known.spans.cluster() = Span{kTrue, kTrue + 1s}.padded(100ms);
-  known.era = kEra;
+  known.scopes.cluster().span = Span{kTrue, kTrue + 1s}.padded(100ms);
   add_hosts(8, 50ms);
   add_hosts(7);
   EXPECT_FALSE(take(0s));
@@ -306,7 +334,7 @@ TEST_F(HandingBack, ThreeHostsOfTheSiteMayNarrowWhatFarOnesSayButNotOverruleThem
 }
 
 TEST_F(HandingBack, OneHostOfAnotherEraEvictsNobody) {
-  known.backing.frames_lost = true;
+  backing.frames_lost = true;
   for (const Era& odd : {kLaterEra, Era{2, 100, 150, 250ms}, Era{3, 1, 1, 250ms}}) {
     add_hosts(2);
     add_hosts(1, 1h, odd);
@@ -316,7 +344,7 @@ TEST_F(HandingBack, OneHostOfAnotherEraEvictsNobody) {
 }
 
 TEST_F(HandingBack, AnOutvotedHostDoesNotRaiseTheBasis) {
-  known.backing.frames_lost = true;
+  backing.frames_lost = true;
   add_hosts(3);
   Handback wild = from_host(1, 1h);
   wild.times.cluster().basis = wild.times.cluster().span.earliest;
@@ -330,7 +358,7 @@ TEST_F(HandingBack, AnOutvotedHostDoesNotRaiseTheBasis) {
 // The upper edge that a request carries plays no part in the vote, so it can be anything.
 TEST_F(HandingBack, OneHostThatClaimsAWideSpanNeitherRaisesTheBasisNorVetoes) {
   for (const bool frames_lost : {false, true}) {
-    known.backing.frames_lost = frames_lost;
+    backing.frames_lost = frames_lost;
     add_hosts(14);
     Handback forged = from_host(1);
     forged.times.cluster().basis = forged.times.cluster().span.latest = kTrue + 8766h;
@@ -356,7 +384,7 @@ TEST_F(HandingBack, OneStaleHostDoesNotDecideForAServerWhoseFrameIsOld) {
 TEST_F(HandingBack, AnUnknownEraIsTakenOnlyIfFramesMayBeLost) {
   add_hosts(15, 0ns, kLaterEra);
   EXPECT_FALSE(take());
-  known.backing.frames_lost = true;
+  backing.frames_lost = true;
   add_hosts(15, 0ns, kLaterEra);
   EXPECT_TRUE(truth_wins(kLaterEra));
   frame = {};
@@ -365,7 +393,7 @@ TEST_F(HandingBack, AnUnknownEraIsTakenOnlyIfFramesMayBeLost) {
 }
 
 TEST_F(HandingBack, NobodyChangesTheLimitsOfAKnownEraOrUsesUpTheIds) {
-  known.backing.frames_lost = true;
+  backing.frames_lost = true;
   for (const Era& forged : {Era{3, 1, 1, 250ms}, Era{~uint64_t{0}, 100, 150, 250ms}}) {
     add_hosts(15, 0ns, forged);
     EXPECT_FALSE(take());
@@ -373,14 +401,14 @@ TEST_F(HandingBack, NobodyChangesTheLimitsOfAKnownEraOrUsesUpTheIds) {
 }
 
 TEST_F(HandingBack, HostsLeftBehindInAnEndedEraDoNotHoldBackTheNext) {
-  known.backing.frames_lost = true;
+  backing.frames_lost = true;
   add_hosts(10, 0ns, kEra, 400ms);
   add_hosts(3, 0ns, kLaterEra);
   EXPECT_TRUE(truth_wins(kLaterEra));
 }
 
 TEST_F(HandingBack, TimeNeverGoesBackPastASavedPin) {
-  known.backing.frames_lost = true;
+  backing.frames_lost = true;
   add_hosts(15, -1min);
   EXPECT_FALSE(take());
 }
@@ -393,9 +421,8 @@ TEST_F(HandingBack, ASpanLongAfterTheLastFrameMustBeWide) {
 }
 
 TEST_F(HandingBack, HostsNeitherOverruleServersNorNarrowASitePastItsOwnWidth) {
-  known.spans.cluster() = Span{kTrue, kTrue}.padded(8ms);
-  known.era = kEra;
-  known.backing.frames_lost = true;
+  known.scopes.cluster().span = Span{kTrue, kTrue}.padded(8ms);
+  backing.frames_lost = true;
   add_hosts(60, 20ms);
   EXPECT_FALSE(take(0s));
   add_hosts(60, 0ns, kLaterEra);
@@ -430,8 +457,7 @@ TEST_F(HandingBack, ARecentSpanNeitherEndsTheCreditOfMostNorLendsThemAnEdge) {
 }
 
 TEST_F(HandingBack, HostsMayBearOutASpanThatIsNarrowerThanItsPins) {
-  known.spans.cluster() = Span{kTrue, kTrue}.padded(200us);
-  known.era = kEra;
+  known.scopes.cluster().span = Span{kTrue, kTrue}.padded(200us);
   add_hosts(60);
   EXPECT_TRUE(truth_wins(kEra, 0s));
 }

@@ -93,10 +93,11 @@ TEST_F(Sources, ALinkLastsAsLongAsItsOscillatorHasARow) {
   hear(1, kHere);
   hear(2, kHere);
   const Frame frame{.timelines = {{.rows = {{.at = {2}}}}}};
-  peers.prune(frame, now + 1min);
+  const auto has_row = [&](OscillatorId oscillator) { return frame.has_row_on(oscillator); };
+  peers.prune(has_row, now + 1min);
   EXPECT_EQ(peers.link_to(1), nullptr);
   Report report;
-  peers.report_links({}, frame, report);
+  peers.report_links({}, has_row, report);
   EXPECT_EQ(report.links.size(), 1);
 }
 
@@ -108,7 +109,7 @@ TEST_F(Sources, AServerLagsOnlyIfItsUsualRoundTripsHaveGrown) {
       now += period;
     }
     Report report{.at = {9, now}};
-    peers.report_links({}, {}, report);
+    peers.report_links({}, [](OscillatorId) { return false; }, report);
     return report.lagging;
   };
   EXPECT_FALSE(lags_after(1, 12ms, 50ms));

@@ -13,9 +13,9 @@ class Searching : public testing::Test {
   static constexpr Era kEra{1, 100, 150, 250ms};
 
   Searching() {
-    state.frame = {.era = kEra, .horizon = around(0ms).latest + 1h};
-    state.enter(kEra);
-    state.forget(Scope::cluster, kClusterScope);
+    state.frames.cluster() = {.era = kEra, .horizon = around(0ms).latest + 1h};
+    state.enter(Scope::cluster, kEra);
+    state.move_to(Scope::cluster, kClusterScope);
     state.times.cluster().learn(Provenance::away, {now, around(20ms)}, {});
   }
   Span around(Duration half_width) const {
@@ -47,7 +47,7 @@ TEST_F(Searching, EndsSoonAfterAVoteThoughNoPinComes) {
                 .times = {{HandedTime{kClusterScope, span, span.latest, span.latest}}},
                 .received = {7, now},
                 .echo_replied = Instant{7, now}},
-               {7, now});
+               state, {7, now});
   }
   EXPECT_FALSE(asks_after(6s, /*awaits_pin=*/true));
 }
@@ -57,7 +57,7 @@ TEST_F(Searching, ADisputeThatOnlyTheSitesScopeShowsIsSettledThere) {
   for (const Duration error : {0ms, 3ms}) {
     search = {now, /*parted=*/false};
     now += 200ms;
-    state.forget(Scope::site, kSite);
+    state.move_to(Scope::site, kSite);
     const Span span = around(1ms);
     state.times[Scope::site].learn(Provenance::home,
                                    {now, {span.earliest + error, span.latest + error}}, {});
@@ -67,7 +67,7 @@ TEST_F(Searching, ADisputeThatOnlyTheSitesScopeShowsIsSettledThere) {
                 .times = {{wide, {}, HandedTime{kSite, span, span.latest, span.latest}}},
                 .received = {7, now},
                 .echo_replied = Instant{7, now}},
-               {7, now});
+               state, {7, now});
     now += 500ms;
     Peers::Peer& rival =
         state.peers.add(2, state.site, {9, {now, now}, {now, now}}, 0ns, state.rates);

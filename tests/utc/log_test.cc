@@ -409,8 +409,24 @@ TEST_F(UtcLog, OfThisVersionIsReadForGoodAndALaterOneIsRefused) {
       "spanclock-utc 1 0000000000000abc 1 100 150 0000000000000000 0000000000000000 5e009bdf\r\n"
       "c 1799236799860000000 -100000 100000 0 17589578\r\n");
   EXPECT_THAT(offset_us(kNoon), between(-100, 100));
-  folder.write("2027-01-06.s2.utc", "spanclock-utc 2 f27eaedb\n");
-  EXPECT_THAT(utc({"convert", ns(kNoon)}).err, HasSubstr("version 2"));
+  folder.write("2027-01-06.s2.utc", "spanclock-utc 3 b0ec2f2b\n");
+  EXPECT_THAT(utc({"convert", ns(kNoon)}).err, HasSubstr("version 3"));
+}
+
+TEST_F(UtcLog, ASiteIsLoggedUnderItsOwnEra) {
+  const Instant now{7, LocalTime{5s}};
+  const Estimate time{now.ticks, Span{kNoon, kNoon}.padded(50us)};
+  const Service service{.member = true,
+                        .era = {7, 100, 150, 250ms},
+                        .oscillator = now.oscillator,
+                        .times = {{ScopeTime{kClusterScope, time},
+                                   {},
+                                   ScopeTime{id_of("east"), time, {}, Era{5, 20, 30, 250ms}}}},
+                        .utc = UtcOffset{kNoon, -100us, 100us}};
+  must(Writer(folder / "s1", "s1").append(utc_log::entry_of(service, 0xabc, now).value()));
+  EXPECT_THAT(utc({"convert", ns(kNoon)}).out, HasSubstr("abc/7/"));
+  EXPECT_THAT(utc({"convert", ns(kNoon), "--scope", "east", "--trust-one-server"}).out,
+              HasSubstr("abc/5/"));
 }
 
 TEST_F(UtcLog, StopsShortOfAFullDisk) {

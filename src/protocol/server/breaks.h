@@ -13,12 +13,13 @@ enum class Break : uint8_t {
   clocks_went_back,
   outvoted_by_hosts,
   outvoted_by_peers,
-  disowned,       // the cluster never had this server's era, or is about to end it
-  parted,         // the counter and its witness clock have parted
-  step_covered,   // nobody cleared a step of the wall clock in time
-  freeze_proved,  // and a far server showed that the counter stood still
-  refuted,        // its links contradict enough anchors of one site
-  disputed,       // they contradict fewer, so the fault may be the other end's
+  disowned,        // the cluster never had this server's era, or is about to end it
+  scope_disowned,  // the same of one scope, whose span is dropped first
+  parted,          // the counter and its witness clock have parted
+  step_covered,    // nobody cleared a step of the wall clock in time
+  freeze_proved,   // and a far server showed that the counter stood still
+  refuted,         // its links contradict enough anchors of one site
+  disputed,        // they contradict fewer, so the fault may be the other end's
 };
 
 struct Effect {
@@ -47,6 +48,7 @@ constexpr Effect effect_of(Break cause) {
     case Break::outvoted_by_peers: return {drop,          true,  false,
         "other servers prove that these clocks jumped or ran wild"};
     case Break::disowned:          return {drop_with_era, false, false};
+    case Break::scope_disowned:    return {carry,         false, false};
     case Break::parted:            return {carry,         true,  true};
     case Break::step_covered:      return {carry,         false, false};
     case Break::freeze_proved:     return {carry,         true,  false};

@@ -57,11 +57,11 @@ Peers::Peer& Peers::add(ServerId server, SiteId site, const Link& exchange, Dura
   return *found;
 }
 
-void Peers::prune(const Frame& frame, LocalTime now) {
+void Peers::prune(const HasRow& has_row, LocalTime now) {
   std::erase_if(peers_, [&](const Peer& peer) {
     const bool ended =
         peer.replaced ? now - peer.heard > kWordLifetime : now - peer.heard > kLinkLifetime;
-    return ended && !frame.has_row_on(peer.link.peer);
+    return ended && !has_row(peer.link.peer);
   });
 }
 
@@ -82,9 +82,9 @@ std::optional<Estimate> Peers::time_from(SiteId site, Scope scope, size_t needed
   return borne_out(sources, needed, now, rates);
 }
 
-size_t Peers::sources(SiteId site, LocalTime since) const {
+size_t Peers::sources(SiteId site, Scope scope, LocalTime since) const {
   return std::ranges::count_if(peers_, [&](const Peer& peer) {
-    return peer.site == site && !peer.replaced && peer.heard >= since && peer.times.cluster();
+    return peer.site == site && !peer.replaced && peer.heard >= since && peer.times[scope];
   });
 }
 
@@ -109,26 +109,31 @@ bool Peers::outvote(SiteId home, const Topology& topology, LocalTime now) const 
 }
 
 // A peer whose span is wide enough to meet both sides of a dispute takes neither.
-bool Peers::stands_alone(SiteId home, LocalTime now, const Rates& rates) const {
+bool Peers::stands_alone(SiteId home, std::span<const Scope> scopes, LocalTime now,
+                         const Rates& rates) const {
   const auto counts = [&](const Peer& peer) {
-    return peer.site == home && is_current(peer, now) && peer.times.cluster();
+    return peer.site == home && is_current(peer, now) &&
+           std::ranges::any_of(scopes, [&](Scope scope) { return peer.times[scope].has_value(); });
   };
   return std::ranges::any_of(peers_, [&](const Peer& rival) {
     const auto takes_our_side = [&](const Peer& peer) {
-      return counts(peer) && !peer.crosses &&
-             narrowed(*peer.times.cluster(), *rival.times.cluster(), rates).span.crossed();
+      const auto apart = [&](Scope scope) {
+        return peer.times[scope] && rival.times[scope] &&
+               narrowed(*peer.times[scope], *rival.times[scope], rates).span.crossed();
+      };
+      return counts(peer) && !peer.crosses && std::ranges::any_of(scopes, apart);
     };
     return counts(rival) && rival.crosses && std::ranges::none_of(peers_, takes_our_side);
   });
 }
 
-void Peers::report_links(const std::vector<ServerId>& anchors, const Frame& frame,
+void Peers::report_links(const std::vector<ServerId>& anchors, const HasRow& has_row,
                          Report& report) const {
   for (const bool of_anchors : {true, false}) {
     for (const Peer& peer : peers_) {
       const bool anchor = !peer.replaced && has(anchors, peer.server);
       if (anchor != of_anchors || report.links.size() == kMostLinks) continue;
-      if (!anchor && !frame.has_row_on(peer.link.peer)) continue;
+      if (!anchor && !has_row(peer.link.peer)) continue;
       report.links.push_back(peer.link);
       report.floors.push_back(peer.floor);
     }
@@ -140,9 +145,10 @@ void Peers::report_links(const std::vector<ServerId>& anchors, const Frame& fram
 std::vector<ServerId> Peers::tightest(const Frame& frame, SiteId home, LocalTime now,
                                       const Rates& rates) const {
   std::vector<std::pair<Duration, ServerId>> rooms;
+  const Scope at_home = frame.timeline(Scope::site, home) ? Scope::site : Scope::cluster;
   for (const Timeline& line : frame.timelines) {
     for (const Row& row : line.rows) {
-      const Scope narrowest = row.site == home ? Scope::site : Scope::cluster;
+      const Scope narrowest = row.site == home ? at_home : Scope::cluster;
       if (line.scope != narrowest || !frame.is_fresh(row)) continue;
       Duration room = -kLargestDuration;
       if (const Link* link = link_to(row.anchor)) {
@@ -156,6 +162,14 @@ std::vector<ServerId> Peers::tightest(const Frame& frame, SiteId home, LocalTime
   std::vector<ServerId> servers;
   servers.reserve(rooms.size());
   for (const auto& [room, server] : rooms) servers.push_back(server);
+  return servers;
+}
+
+std::vector<ServerId> Peers::with_rows(const HasRow& has_row) const {
+  std::vector<ServerId> servers;
+  for (const Peer& peer : peers_) {
+    if (!peer.replaced && has_row(peer.link.peer)) servers.push_back(peer.server);
+  }
   return servers;
 }
 

@@ -5,7 +5,9 @@
 // Any one server in a site may lie, so no peer's time is used by itself: `time_from` gives the
 // second-best edges of a site's peers.
 
+#include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/cluster/status.h"
@@ -34,29 +36,37 @@ class Peers {
     PerScope<std::optional<Estimate>> times;  // the best edges of its answers
   };
 
+  // Whether a frame has a row on an oscillator.
+  using HasRow = std::function<bool(OscillatorId)>;
+
   // A link that an exchange contradicts begins again from that exchange. Whichever end is unsound,
   // no proof between sound oscillators rests on it. So does one whose floor rises, since its
   // messages may have beaten the new one.
   Peer& add(ServerId server, SiteId site, const Link& exchange, Duration floor, const Rates& rates);
-  // Drops those that are silent, unless the frame still has a row on their oscillator.
-  void prune(const Frame& frame, LocalTime now);
+  // Drops those that are silent, unless a frame still has a row on their oscillator.
+  void prune(const HasRow& has_row, LocalTime now);
   void forget_times(Scope scope);
 
   // The edges that `needed` of a site's peers allow.
   std::optional<Estimate> time_from(SiteId site, Scope scope, size_t needed, LocalTime now,
                                     const Rates& rates) const;
-  // How many of a site's peers gave the cluster's time since an instant.
-  size_t sources(SiteId site, LocalTime since) const;
+  // How many of a site's peers gave a scope's time since an instant.
+  size_t sources(SiteId site, Scope scope, LocalTime since) const;
   // Whether two of this server's own site disagree with it, or most of all that it hears.
   bool outvote(SiteId home, const Topology& topology, LocalTime now) const;
-  // Whether a peer of its own site disagrees with it, and no other there with that peer.
-  bool stands_alone(SiteId home, LocalTime now, const Rates& rates) const;
+  // Whether a peer of its own site disagrees with it, and no other there with that peer in any of
+  // `scopes`.
+  bool stands_alone(SiteId home, std::span<const Scope> scopes, LocalTime now,
+                    const Rates& rates) const;
   // Adds the links that the steerer can use: to the other anchors, and to the frame's oscillators.
-  void report_links(const std::vector<ServerId>& anchors, const Frame& frame, Report& report) const;
+  void report_links(const std::vector<ServerId>& anchors, const HasRow& has_row,
+                    Report& report) const;
   // The anchors that the frame pins, those first whose links leave their pins the least room.
   // A better exchange with one of those narrows the pins; with any other, it changes nothing.
   std::vector<ServerId> tightest(const Frame& frame, SiteId home, LocalTime now,
                                  const Rates& rates) const;
+  // The servers whose present oscillators have a row.
+  std::vector<ServerId> with_rows(const HasRow& has_row) const;
   // The link to a server's present oscillator, or null.
   const Link* link_to(ServerId server) const;
 

@@ -14,24 +14,27 @@ namespace sc {
 class TimeSearch {
  public:
   // `parted`: a jump of one of the server's clocks has made its spans wide.
-  TimeSearch(LocalTime began, bool parted) : began_(began), since_(began), parted_(parted) {}
+  TimeSearch(LocalTime began, bool parted)
+      : began_(began), since_(began), parted_{{parted, parted, parted}} {}
 
   bool lacks_time(Scope scope, const TimeState& state, LocalTime now) const;
   bool searching(const TimeState& state, LocalTime now) const;
   bool wants_handback(const TimeState& state, LocalTime now) const;
-  bool parted() const { return parted_; }
+  bool parted() const { return parted_.cluster(); }
 
-  void add(const Handback& handback, const Instant& now) { handbacks_.add(handback, now, began_); }
+  void add(const Handback& handback, const TimeState& state, const Instant& now) {
+    handbacks_.add(handback, now, began_, state.own_scopes);
+  }
   // Once a round. `awaits_pin`: it is an anchor, and has yet to be pinned. False if the hosts show
   // that its own time is wrong.
-  [[nodiscard]] bool count_votes(TimeState& state, const Handbacks::Backing& backing,
+  [[nodiscard]] bool count_votes(TimeState& state, const PerScope<Handbacks::Backing>& backing,
                                  Handbacks::Electorate electorate, bool awaits_pin, LocalTime now);
   const std::vector<HostGroup>& sampled() const { return handbacks_.sampled(); }
 
  private:
   LocalTime began_;
   LocalTime since_;        // the search's time counts from here
-  bool parted_;            // until the span is healthy again
+  PerScope<bool> parted_;  // until the span is healthy again
   bool answered_ = false;  // a vote of the hosts has given a span
   Handbacks handbacks_;
 };

@@ -120,12 +120,12 @@ Result<> Archive::read(const Path& file, Day day, const std::string& server) {
                   file_name_for(day_of(record->offset.at), server));
     }
     const Header& header = parser.header();
-    const Timescale timescale{header.cluster, header.era, record->scope,
-                              header.scopes[record->scope]};
+    const LoggedEra era = header.era_of(record->scope);
+    const Timescale timescale{header.cluster, era.id, record->scope, header.scopes[record->scope]};
     if (!selection_.admits(timescale)) continue;
     Series& series = timescales_[timescale][server];
     if (series.offsets.empty())
-      series.real_per_cluster = Rates(header.oscillator_ppm, header.slew_ppm).real_per_cluster;
+      series.real_per_cluster = Rates(era.oscillator_ppm, era.slew_ppm).real_per_cluster;
     series.offsets.push_back(record->offset);
   }
   if (lines.bad()) return fail("can't read {}: {}", file.native(), last_error());

@@ -52,9 +52,17 @@ std::string sealed(std::string_view header, std::string_view line) {
 }
 
 std::string header_text(const Header& header) {
-  return fmt::format("{}{} {:016x} {} {} {} {:016x} {:016x}", kHeaderWord, kVersion, header.cluster,
-                     header.era, header.oscillator_ppm, header.slew_ppm,
-                     header.scopes[Scope::region], header.scopes[Scope::site]);
+  const bool shared = header.own_eras == decltype(header.own_eras){};
+  std::string text =
+      fmt::format("{}{} {:016x} {} {} {} {:016x} {:016x}", kHeaderWord, shared ? 1 : kVersion,
+                  header.cluster, header.era, header.oscillator_ppm, header.slew_ppm,
+                  header.scopes[Scope::region], header.scopes[Scope::site]);
+  if (shared) return text;
+  for (const Scope scope : {Scope::region, Scope::site}) {
+    const LoggedEra era = header.era_of(scope);
+    text += fmt::format(" {} {} {}", era.id, era.oscillator_ppm, era.slew_ppm);
+  }
+  return text;
 }
 
 // Numbers, each with one character after it. What follows the last that is asked for is ignored.
@@ -95,8 +103,12 @@ std::optional<Entry> entry_of(const Service& service, uint64_t cluster, const In
     const ScopeTime& time = service.times[scope];
     entry.header.scopes[scope] = time.id;
     if (!time.estimate) continue;
-    entry.offsets[scope] = UtcOffset::of(
-        utc, service.utc->leap, time.estimate->at(now.ticks, rates), rates.real_per_cluster);
+    const Era own = service.era_of(scope);
+    if (own != era) entry.header.own_eras[scope] = {own.id, own.oscillator_ppm, own.slew_ppm};
+    const Rates own_rates = own.rates();
+    entry.offsets[scope] =
+        UtcOffset::of(utc, service.utc->leap, time.estimate->at(now.ticks, own_rates),
+                      own_rates.real_per_cluster);
   }
   return entry;
 }
@@ -154,7 +166,9 @@ bool may_hold_a_log(std::string_view name, std::string_view first_bytes) {
 }
 
 bool holds_a_header(std::string_view bytes) {
-  return bytes.find(fmt::format("{}{} ", kHeaderWord, kVersion)) != std::string_view::npos;
+  return std::ranges::any_of(std::array{1, kVersion}, [bytes](int version) {
+    return bytes.find(fmt::format("{}{} ", kHeaderWord, version)) != std::string_view::npos;
+  });
 }
 
 Result<std::optional<Parser::Record>> Parser::parse(std::string_view line) {
@@ -178,14 +192,24 @@ Result<std::optional<Parser::Record>> Parser::parse(std::string_view line) {
 
   if (intact && is_header) {
     Numbers numbers(text.substr(std::min(kHeaderWord.size(), text.size())));
-    if (const int version = numbers.next<int>(); version != kVersion)
+    const int version = numbers.next<int>();
+    if (version < 1 || version > kVersion)
       return fail("its format is version {}, and this release reads {}", version, kVersion);
-    const Header header{numbers.next<uint64_t>(16),
-                        numbers.next<uint64_t>(),
-                        numbers.next<uint32_t>(),
-                        numbers.next<uint32_t>(),
-                        {{kClusterScope, numbers.next<uint64_t>(16), numbers.next<uint64_t>(16)}}};
-    if (numbers.ok() && std::max(header.oscillator_ppm, header.slew_ppm) <= kLargestPpm) {
+    Header header{numbers.next<uint64_t>(16),
+                  numbers.next<uint64_t>(),
+                  numbers.next<uint32_t>(),
+                  numbers.next<uint32_t>(),
+                  {{kClusterScope, numbers.next<uint64_t>(16), numbers.next<uint64_t>(16)}}};
+    for (const Scope scope : {Scope::region, Scope::site}) {
+      if (version > 1)
+        header.own_eras[scope] =
+            LoggedEra{numbers.next<uint64_t>(), numbers.next<uint32_t>(), numbers.next<uint32_t>()};
+    }
+    const auto in_range = [&](Scope scope) {
+      const LoggedEra era = header.era_of(scope);
+      return std::max(era.oscillator_ppm, era.slew_ppm) <= kLargestPpm;
+    };
+    if (numbers.ok() && std::ranges::all_of(kScopes, in_range)) {
       header_ = header;
       header_text_ = text;
       return std::nullopt;

@@ -2,9 +2,9 @@
 
 // The lines of a server's log of UTC. docs/internals/formats.md shows them.
 //
-// A header names an era and the server's scopes, and the lines up to the next header are offsets of
-// those. Each line ends in a checksum, and an offset's covers its header too. So a line that is
-// torn, or whose header is, counts for nothing.
+// A header names the server's scopes and their eras, and the lines up to the next header are
+// offsets of those. Each line ends in a checksum, and an offset's covers its header too. So a line
+// that is torn, or whose header is, counts for nothing.
 
 #include <string>
 #include <string_view>
@@ -14,7 +14,16 @@
 
 namespace sc::utc_log {
 
-inline constexpr int kVersion = 1;
+// Version 2 has an era for each scope, and is written only where they differ.
+inline constexpr int kVersion = 2;
+
+struct LoggedEra {
+  uint64_t id = 0;
+  uint32_t oscillator_ppm = 0;
+  uint32_t slew_ppm = 0;
+
+  bool operator==(const LoggedEra&) const = default;
+};
 
 struct Header {
   uint64_t cluster = 0;
@@ -22,7 +31,11 @@ struct Header {
   uint32_t oscillator_ppm = 0;
   uint32_t slew_ppm = 0;
   PerScope<ScopeId> scopes;
+  PerScope<std::optional<LoggedEra>> own_eras;  // absent: the cluster's, above
 
+  LoggedEra era_of(Scope scope) const {
+    return own_eras[scope].value_or(LoggedEra{era, oscillator_ppm, slew_ppm});
+  }
   bool operator==(const Header&) const = default;
 };
 
