@@ -74,7 +74,7 @@ TEST_F(Order, APairIsExactAtTheEndsOfTheRange) {
 
 TEST_F(Order, ATemporaryFolderThatIsMissingIsNamed) {
   options.memory_bytes = 1;
-  add_file("seq,earliest_ns,latest_ns\n1,1,2\n2,3,4\n");
+  add_file("seq,earliest_ns,latest_ns\n2,3,4\n1,1,2\n");
   EXPECT_EXIT(
       {
         setenv("TMPDIR", (folder + "/absent").c_str(), 1);

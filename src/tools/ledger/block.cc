@@ -13,6 +13,12 @@ std::string_view from_line(const Block& block, uint32_t line) {
 
 }  // namespace
 
+bool Source::shows_format(std::string_view text) {
+  const std::string_view first = trimmed(take_line(text));
+  if (text.empty() || first.empty()) return false;
+  return first.starts_with('{') || std::ranges::count(text, '\n') >= kMostTitleRows;
+}
+
 void Source::find_line_end(std::string_view text) {
   const size_t end = text.find_first_of("\r\n");
   const size_t next = text.find_first_not_of('\r', end);
@@ -57,15 +63,16 @@ Result<const Event*> BlockParser::next(const Source& source, std::string_view& t
 Result<> BlockParser::located(std::string_view error, const Block& block, uint32_t line) {
   std::string_view text = from_line(block, line);
   const bool mixed = trimmed(take_line(text)).find('\r') != std::string_view::npos;
-  return fail("{}:{}: {}{}", block.source->name(), block.first_line + line, error,
+  return fail("{}:{}: {}{}", block.source->name(), block.start.line() + line, error,
               mixed ? ". This line holds a bare carriage return, which ends a line only in a file "
                       "whose first line ends in one"
                     : "");
 }
 
-const Event* BlockParser::event_at(const Block& block, uint32_t line) {
-  std::string_view text = from_line(block, line);
-  builder_.start({block.index, line});
+const Event* BlockParser::first_event(const Block& block) {
+  std::string_view text = block.text;
+  uint32_t line = 0;
+  builder_.start(block.start);
   return next(*block.source, text, line).value_or(nullptr);
 }
 

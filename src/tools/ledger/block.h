@@ -13,8 +13,8 @@
 
 namespace sc::ledger {
 
-// Also the limit on one record.
-inline constexpr size_t kBlockSize = size_t{1} << 20;
+// The most that is read at once.
+inline constexpr size_t kBlockSize = kLongestRecord;
 
 struct Source {
   std::string path;  // "-" is standard input
@@ -22,6 +22,8 @@ struct Source {
   bool bare_carriage_returns = false;  // end its lines
 
   std::string_view name() const { return path == "-" ? "stdin" : std::string_view(path); }
+  // Whether these first bytes are all that the two `find_` functions would look at.
+  static bool shows_format(std::string_view text);
   // Goes by the end of the first line.
   void find_line_end(std::string_view text);
   void end_lines_in_line_feeds(std::span<char> text) const;
@@ -33,8 +35,7 @@ struct Source {
 
 struct Block {
   const Source* source = nullptr;
-  uint32_t index = 0;
-  uint64_t first_line = 1;
+  Location start;
   std::string_view text;  // followed by kPadding readable bytes
 };
 
@@ -47,18 +48,18 @@ class BlockParser {
   Result<> parse(const Block& block, const auto& take) {
     std::string_view text = block.text;
     for (uint32_t line = 0; !text.empty();) {
-      const Location place{block.index, line};
-      builder_.start(place);
+      const uint32_t first_line = line;
+      builder_.start(block.start.further(line, block.text.size() - text.size()));
       const auto done = next(*block.source, text, line).and_then([&](const Event* event) {
         return event != nullptr ? take(*event) : Result<>{};
       });
-      if (!done) return located(done.error(), block, place.line);
+      if (!done) return located(done.error(), block, first_line);
     }
     return {};
   }
 
-  // The event that starts at this line of the block, or null.
-  const Event* event_at(const Block& block, uint32_t line);
+  // The event that the block starts with, or null.
+  const Event* first_event(const Block& block);
 
  private:
   static Result<> located(std::string_view error, const Block& block, uint32_t line);

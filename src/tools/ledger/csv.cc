@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 #include <optional>
 #include <span>
 #include <utility>
@@ -11,7 +13,7 @@ namespace sc::ledger {
 namespace {
 
 constexpr size_t kNone = std::string_view::npos;
-constexpr int kMostTitleRows = 50;
+constexpr size_t kMostDigits = 19;
 constexpr std::string_view kNullOfCopy = "\\N";  // as PostgreSQL and MySQL write a missing value
 
 bool is_blank(std::string_view cell) { return trimmed(cell).empty(); }
@@ -129,6 +131,28 @@ Result<CsvHeader> checked(CsvHeader header, std::string_view above, const FieldN
   return header;
 }
 
+// The value of a cell of digits alone, as nearly every number is. It reads eight at a time.
+std::optional<int64_t> plain_integer(std::string_view cell) {
+  static_assert(std::endian::native == std::endian::little);
+  constexpr uint64_t kEachByte = 0x0101'0101'0101'0101;
+  if (cell.empty() || cell.size() > kMostDigits) return std::nullopt;
+  uint64_t value = 0;
+  for (uint64_t digits = 0; cell.size() >= sizeof digits; cell.remove_prefix(sizeof digits)) {
+    std::memcpy(&digits, cell.data(), sizeof digits);
+    digits ^= kEachByte * '0';
+    if (((digits | (digits + kEachByte * 6)) & kEachByte * 0xF0) != 0) return std::nullopt;
+    digits = (digits * 10 + (digits >> 8)) & 0x00FF'00FF'00FF'00FF;
+    digits = (digits * 100 + (digits >> 16)) & 0x0000'FFFF'0000'FFFF;
+    value = value * 100'000'000 + static_cast<uint32_t>(digits * 10'000 + (digits >> 32));
+  }
+  for (const char c : cell) {
+    if (c < '0' || c > '9') return std::nullopt;
+    value = value * 10 + (c - '0');
+  }
+  if (!std::in_range<int64_t>(value)) return std::nullopt;
+  return static_cast<int64_t>(value);
+}
+
 Result<> set_references(std::string_view list, EventBuilder& builder) {
   for (size_t end = 0; end != kNone; list.remove_prefix(end + 1)) {
     end = list.find(';');
@@ -165,8 +189,8 @@ size_t whole_csv_records(std::string_view text, char separator) {
     from = quote;
     if (starts_cell(text, quote, separator)) {
       const size_t close = closing_quote(text, quote);
-      // It may yet close in the next block, unless its record has had a whole block already.
-      if (close == kNone && whole > 0) return whole;
+      // It may yet close in the next block, unless its record is already as long as any may be.
+      if (close == kNone && text.size() - whole < kLongestRecord) return whole;
       if (ends_cell(text, close, separator)) from = close;
     }
     from = end_of_cell(text, from, separator);
@@ -192,7 +216,8 @@ uint32_t CsvRecord::take(std::string_view& text, char separator) {
     size_t length = cell.size();
     if (trimmed(cell).starts_with('"')) {
       const size_t open = cell.find('"');
-      const size_t close = closing_quote(text, open);
+      const size_t room = kLongestRecord - std::min(kLongestRecord, text_.size() - text.size());
+      const size_t close = closing_quote(text.substr(0, room), open);
       if (ends_cell(text, close, separator)) {
         cell = unescaped(text.substr(open + 1, close - open - 1));
         length = end_of_cell(text, close, separator);
@@ -259,7 +284,6 @@ Result<> CsvRecord::check_is_whole(const CsvHeader& header, const EventBuilder& 
     return {};
   const Field field = header.fields[cells_.size() - 1];
   const std::string_view cell = trimmed(cells_.back());
-  constexpr size_t kMostDigits = 19;
   const bool whole = text_.ends_with('"') || (field != kAfter && time_of_id(cell)) ||
                      (holds_integer(field) && cell.size() == kMostDigits && is_stamp(cell));
   if (whole || !builder.decides(field)) return {};
@@ -272,7 +296,9 @@ Result<> CsvRecord::check_is_whole(const CsvHeader& header, const EventBuilder& 
 Result<> CsvRecord::set_fields(const CsvHeader& header, EventBuilder& builder) const {
   for (size_t i = 0; i < header.titles.size(); ++i) {
     const Field field = header.fields[i];
-    if (field == kOther || is_missing(cells_[i])) continue;
+    const auto value = builder.takes_integer(field) ? plain_integer(cells_[i]) : std::nullopt;
+    if (value) builder.set_integer(field, *value);
+    if (value || field == kOther || is_missing(cells_[i])) continue;
     TRY(field == kAfter ? set_references(cells_[i], builder) : builder.set(field, cells_[i]));
   }
   return {};

@@ -12,6 +12,9 @@
 
 namespace sc::ledger {
 
+inline constexpr size_t kLongestRecord = size_t{1} << 20;
+inline constexpr int kMostTitleRows = 50;
+
 struct CsvHeader {
   char separator = ',';
   std::vector<std::string> titles;    // without blank ones at the end

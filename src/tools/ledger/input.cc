@@ -1,37 +1,23 @@
 #include "tools/ledger/input.h"
 
-#include <condition_variable>
 #include <filesystem>
-#include <fstream>
 #include <mutex>
 #include <system_error>
-#include <thread>
 
-#include "platform/os/fd.h"
+#include "common/base/check.h"
 
 namespace sc::ledger {
 namespace {
 
-// A pipe can't be read again, so this much is kept for looking ahead and for naming events.
+// A pipe can't be read again, so this much is kept for naming events.
 constexpr uint64_t kKeptBytes = 8 * kBlockSize;
-
-// Counts in bytes, which compilers vectorize; std::count widens each byte to 64 bits.
-uint64_t count_lines(std::string_view text) {
-  uint64_t lines = 0;
-  while (!text.empty()) {
-    const std::string_view piece = text.substr(0, 240);
-    uint8_t found = 0;
-    for (const char c : piece) found += static_cast<uint8_t>(c == '\n');
-    lines += found;
-    text.remove_prefix(piece.size());
-  }
-  return lines;
-}
 
 }  // namespace
 
 void Census::add(const Event& event) {
   ++events;
+  lowest_seq = std::min(lowest_seq, event.seq.value_or(INT64_MAX));
+  highest_seq = std::max(highest_seq, event.seq.value_or(INT64_MIN));
   any_timescale |= event.names_timescale;
   if (event.stamp.trust == Trust::doubtful) ++doubtful;
   if (event.stamp.trust == Trust::unlisted && unlisted++ == 0) first_unlisted = event.stamp;
@@ -39,6 +25,8 @@ void Census::add(const Event& event) {
 
 void Census::add(const Census& other) {
   events += other.events;
+  lowest_seq = std::min(lowest_seq, other.lowest_seq);
+  highest_seq = std::max(highest_seq, other.highest_seq);
   doubtful += other.doubtful;
   unlisted += other.unlisted;
   any_timescale |= other.any_timescale;
@@ -47,133 +35,116 @@ void Census::add(const Census& other) {
     first_unlisted = other.first_unlisted;
 }
 
-void Input::Closer::operator()(std::FILE* file) const {
-  if (file != stdin) std::fclose(file);
+Input::Input(const std::vector<std::string>& paths, FieldNames names, Doubts doubts,
+             Progress* progress)
+    : schema_{std::move(names), std::move(doubts)}, progress_(progress) {
+  check(paths.size() <= Location::kMostFiles, "no command line holds a million files");
+  uint64_t bytes = 0;
+  for (const std::string& path : paths) {
+    files_.emplace_back(path, files_.size());
+    std::error_code irregular;
+    bytes += std::filesystem::file_size(path, irregular);
+    has_pipe_ |= path == "-" || irregular;
+  }
+  if (progress_ != nullptr && !has_pipe_) progress_->bytes = bytes;
 }
 
-Input::Input(const std::vector<std::string>& paths, FieldNames names, Doubts doubts)
-    : schema_{std::move(names), std::move(doubts)} {
-  for (const std::string& path : paths) sources_.push_back({path});
-}
-
-void Input::pass(std::string_view text) {
-  line_ += count_lines(text);
-  offset_ += text.size();
-}
-
-// The next whole records of the open file, or else of the next one.
-Result<std::string_view> Input::read(char* buffer) {
-  const bool fresh = !file_;
-  Source& source = sources_[fresh ? opened_++ : opened_ - 1];
-  if (fresh) {
-    file_.reset(source.path == "-" ? stdin : std::fopen(source.path.c_str(), "rbe"));
-    if (!file_) return fail("{}: {}", source.name(), last_error());
-    line_ = 1;
-    offset_ = 0;
-  }
-  size_t size = unfinished_.copy(buffer, unfinished_.size());
-  size += std::fread(buffer + size, 1, kBlockSize - size, file_.get());
-  if (std::ferror(file_.get()) != 0) return fail("{}: {}", source.name(), last_error());
-  if (size < kBlockSize) file_.reset();
-
-  std::string_view text(buffer, size);
-  if (fresh) source.find_line_end(text);
-  source.end_lines_in_line_feeds({buffer, size});
-  if (fresh) {
-    if (auto found = source.find_format(text, schema_.names); !found)
-      return fail("{}: {}", source.name(), found.error());
-    pass({buffer, size - text.size()});
-  }
-  const size_t whole = file_ ? source.whole_records(text) : text.size();
-  if (whole == 0 && text.size() == kBlockSize)
-    return fail("{}:{}: this record is longer than the limit of 1 MiB", source.name(), line_);
-  unfinished_ = text.substr(whole);
-  return text.substr(0, whole);
-}
-
-Result<std::optional<Block>> Input::next(char* buffer) {
-  std::string_view text;
-  if (next_block_ < extents_.size()) {
-    const Extent& seen = extents_[next_block_];
-    text = std::string_view(seen.kept).substr(0, seen.size);
-  }
-  while (text.empty()) {
-    if (!file_ && opened_ == sources_.size()) return std::nullopt;
-    text = TRY(read(buffer));
-    if (text.empty()) continue;
-    extents_.push_back({&sources_[opened_ - 1], line_, offset_, text.size()});
-    if (bytes_in_blocks_ < kKeptBytes) extents_.back().kept.assign(text).append(kPadding, ' ');
-    bytes_in_blocks_ += text.size();
-    pass(text);
-  }
-  const Extent& extent = extents_[next_block_];
-  return Block{extent.source, next_block_++, extent.first_line, text};
-}
-
-Result<> Input::look_ahead(const std::function<void(const Event&)>& look) {
-  std::vector<char> buffer(kBlockSize + kPadding);
-  BlockParser parser(schema_);
-  while (bytes_in_blocks_ < kBlockSize / 2) {
-    const auto block = TRY(next(buffer.data()));
-    if (!block) break;
-    TRY(parser.parse(*block, [&](const Event& event) {
-      look(event);
-      return Result<>{};
-    }));
-  }
-  next_block_ = 0;
+Result<> Input::open_all() {
+  const auto buffer = std::make_unique_for_overwrite<Buffer>();
+  for (File& file : files_) TRY(file.open(schema_.names, *buffer));
   return {};
 }
 
-Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& in_turn) {
-  std::mutex reading;
-  std::mutex finishing;  // guards the census, and all that follows
-  std::condition_variable turn_passed;
-  uint32_t turn = 0;
-  std::optional<std::pair<uint32_t, std::string>> error;  // and its block
+Result<Block> Input::read(File& file, const File::Chunk& chunk, Buffer& buffer) const {
+  auto block = file.read(chunk, buffer);
+  if (progress_ != nullptr) progress_->bytes_read += chunk.size;
+  return block;
+}
 
-  const auto note_error = [&](uint32_t block, const std::string& message) {
-    const std::scoped_lock lock(finishing);
-    if (!error || block < error->first) error = {block, message};
-    turn_passed.notify_all();
-  };
-  const auto next_block = [&](char* buffer) -> std::optional<Block> {
-    const std::scoped_lock lock(reading);
-    if (const std::scoped_lock peek(finishing); error) return std::nullopt;
-    const auto block = next(buffer);
-    if (!block) note_error(next_block_, block.error());
-    return block.value_or(std::nullopt);
-  };
-  const auto work = [&](unsigned worker) {
-    const auto buffer = std::make_unique_for_overwrite<std::array<char, kBlockSize + kPadding>>();
+void Input::rewind(File& file, std::optional<Location> place) const {
+  const uint64_t bytes = file.rewind(place);
+  if (progress_ != nullptr) progress_->bytes_read -= bytes;
+}
+
+void Input::start_again() {
+  for (File& file : files_) rewind(file, std::nullopt);
+  census_ = {};
+}
+
+Result<> Input::look_ahead(const std::function<void(const Event&)>& look) {
+  const auto buffer = std::make_unique_for_overwrite<Buffer>();
+  BlockParser parser(schema_);
+  size_t bytes = 0;
+  for (File& file : files_) {
+    TRY(file.open(schema_.names, *buffer));
+    const Block block = TRY(file.peek(*buffer));
+    TRY(parser.parse(block, [&](const Event& event) {
+      look(event);
+      return Result<>{};
+    }));
+    bytes += block.text.size();
+    if (bytes >= kBlockSize / 2 || !file.peeked_all()) break;
+  }
+  return {};
+}
+
+Result<File*> Input::current_file(Buffer& buffer) {
+  for (; current_ < files_.size(); ++current_) {
+    TRY(files_[current_].open(schema_.names, buffer));
+    if (!files_[current_].ended()) return &files_[current_];
+  }
+  return nullptr;
+}
+
+Result<Block> Input::read_next(File& file, Buffer& buffer, std::unique_lock<std::mutex>& lock) {
+  const File::Chunk chunk = file.reserve(kBlockSize);
+  if (file.is_regular()) {
+    lock.unlock();
+    return read(file, chunk, buffer);
+  }
+  auto block = read(file, chunk, buffer);
+  if (block && kept_bytes_ < kKeptBytes) {
+    kept_[block->start] = block->text;
+    kept_bytes_ += block->text.size();
+  }
+  lock.unlock();
+  return block;
+}
+
+Result<uint64_t> Input::scan(unsigned workers, const Take& take, const EndBlock& end_block) {
+  std::mutex mutex;  // guards the members, and all that follows
+  uint64_t blocks = 0;
+  std::optional<std::pair<uint64_t, std::string>> error;  // and its block
+
+  on_threads(workers, [&](unsigned worker) {
+    const auto buffer = std::make_unique_for_overwrite<Buffer>();
     BlockParser parser(schema_);
-    while (const auto block = next_block(buffer->data())) {
+    std::unique_lock lock(mutex);
+    while (!error) {
+      const auto current = current_file(*buffer);
+      if (!current) error = {blocks, current.error()};
+      if (!current || *current == nullptr) return;
+      const uint64_t number = blocks++;
+      const auto block = read_next(**current, *buffer, lock);
       Census seen;
-      const auto parsed = parser.parse(*block, [&](const Event& event) {
-        seen.add(event);
-        return take(worker, event);
+      const auto parsed = block.and_then([&](const Block& records) {
+        return parser.parse(records, [&](const Event& event) {
+          seen.add(event);
+          return take(worker, event);
+        });
       });
-      if (!parsed) note_error(block->index, parsed.error());
-      std::unique_lock lock(finishing);
+      if (end_block) end_block(worker, number);
+      lock.lock();
       census_.add(seen);
-      if (!in_turn) continue;
-      turn_passed.wait(lock, [&] { return error || turn == block->index; });
-      if (!error) in_turn(worker, *block->source);
-      ++turn;
-      turn_passed.notify_all();
+      if (!parsed && (!error || number < error->first)) error = {number, parsed.error()};
     }
-  };
-
-  std::vector<std::jthread> threads;
-  threads.reserve(workers);
-  for (unsigned worker = 0; worker < workers; ++worker) threads.emplace_back(work, worker);
-  threads.clear();
+  });
   if (error) return tl::unexpected(error->second);
-  return check_all_matched().map([&] { return census_.events; });
+  return finish();
 }
 
 // Either of these was given in order to hold back a proof, and a misspelling would let it through.
-Result<> Input::check_all_matched() const {
+Result<uint64_t> Input::finish() const {
   const std::string& timescale = schema_.names[kTimescale];
   if (!census_.any_timescale && !timescale.empty() && timescale != usual_field_names()[kTimescale])
     return fail("no event has the field {}, which was given for the timescale", shown(timescale));
@@ -182,32 +153,36 @@ Result<> Input::check_all_matched() const {
         "{} has a doubtful window, but no event has that {}. Spell it as the ledger does, or take "
         "the window out if that host stamped none of these events",
         shown(*host), schema_.names[kHost]);
-  return {};
+  return census_.events;
+}
+
+// Empty if the place lay deep in a pipe.
+Result<Block> Input::block_from(Location place, Buffer& buffer) const {
+  const File& file = files_[place.file()];
+  if (file.is_regular()) return file.read_again(place, buffer);
+  const auto next = kept_.upper_bound(place);
+  if (next == kept_.begin()) return {};
+  const auto& [start, text] = *std::prev(next);
+  const uint64_t skip = place.offset() - start.offset();
+  if (start.file() != place.file() || skip >= text.size()) return {};
+  return Block{
+      &file.source(), place, {buffer.data(), text.copy(buffer.data(), kLongestRecord, skip)}};
 }
 
 Mention Input::mention(const Stamp& stamp, std::optional<Scope> scope) const {
   const Scope shown = scope.value_or(stamp.widest_scope());
-  const Extent& extent = extents_[stamp.place.block];
-  const Source& source = *extent.source;
-  Mention mention{.file = std::string(source.name()),
-                  .line = extent.first_line + stamp.place.line,
+  Mention mention{.file = std::string(files_[stamp.place.file()].source().name()),
+                  .line = stamp.place.line(),
                   .earliest = stamp.spans[shown].earliest,
                   .latest = stamp.spans[shown].latest,
                   .timescale = schema_.timescales.name(stamp.origin[shown]),
                   .trust = stamp.trust};
 
-  std::string text = extent.kept;
-  text.resize(extent.size + kPadding);
-  std::error_code ignored;
-  if (extent.kept.empty() && source.path != "-" &&
-      std::filesystem::is_regular_file(source.path, ignored))
-    std::ifstream(source.path)
-        .seekg(static_cast<std::streamoff>(extent.offset))
-        .read(text.data(), static_cast<std::streamsize>(extent.size));
-  source.end_lines_in_line_feeds(text);
+  const auto buffer = std::make_unique_for_overwrite<Buffer>();
+  const auto block = block_from(stamp.place, *buffer);
+  if (!block || block->text.empty()) return mention;
   BlockParser parser(schema_);
-  const Event* event =
-      parser.event_at({.source = &source, .text = {text.data(), extent.size}}, stamp.place.line);
+  const Event* event = parser.first_event(*block);
   if (event != nullptr && event->stamp.same_spans(stamp)) {
     mention.id = event->id;
     mention.host = event->host;

@@ -1,15 +1,16 @@
 #pragma once
 
-// All the files of a ledger, read once, in order, in bounded memory. Pipes work too.
+// All the files of a ledger, read in bounded memory. Pipes work too.
 
-#include <cstdio>
+#include <atomic>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "tools/ledger/block.h"
+#include "tools/ledger/file.h"
 
 namespace sc::ledger {
 
@@ -34,65 +35,68 @@ struct Census {
   uint64_t unlisted = 0;  // that lay outside their host's list
   std::optional<Stamp> first_unlisted;
   bool any_timescale = false;
+  int64_t lowest_seq = INT64_MAX;
+  int64_t highest_seq = INT64_MIN;
 
   void add(const Event& event);  // in the order of the input
   void add(const Census& other);
 };
 
+// For another thread to watch.
+struct Progress {
+  std::atomic<uint64_t> bytes_read = 0;
+  std::atomic<uint64_t> bytes = 0;  // in all; 0 if that is unknown
+};
+
 class Input {
  public:
   using Take = std::function<Result<>(unsigned worker, const Event&)>;
-  using InTurn = std::function<void(unsigned worker, const Source&)>;
+  using EndBlock = std::function<void(unsigned worker, uint64_t block)>;
 
-  Input(const std::vector<std::string>& paths, FieldNames names, Doubts doubts = {});
+  Input(const std::vector<std::string>& paths, FieldNames names, Doubts doubts = {},
+        Progress* progress = nullptr);
 
   // Shows `look` the events of about the first megabyte. `scan` still starts from the beginning.
   Result<> look_ahead(const std::function<void(const Event&)>& look);
 
-  // Gives each event to `take`, on one of `workers` threads. If there is an `in_turn`, the worker
-  // calls it after each block, one worker at a time and in the order of the input.
-  // Returns the number of events, or the error that stands first in the input. It is an error
-  // too if no event matches a doubtful window's host, or a name given to the timescale's field.
-  Result<uint64_t> scan(unsigned workers, const Take& take, const InTurn& in_turn = {});
+  // Gives each event to `take`, on one of `workers` threads. The worker calls `end_block` after
+  // each block, even a failed one. Blocks are numbered from 0, in the order of the input.
+  // Returns the number of events, or the error that stands first in the input, or that of `finish`.
+  Result<uint64_t> scan(unsigned workers, const Take& take, const EndBlock& end_block = {});
+
+  // In place of `scan`, for reading regular files in another order. Threads may `read` at once.
+  bool has_pipe() const { return has_pipe_; }
+  Result<> open_all();
+  std::deque<File>& files() { return files_; }
+  Result<Block> read(File& file, const File::Chunk& chunk, Buffer& buffer) const;
+  void rewind(File& file, std::optional<Location> place) const;
+  void count(const Census& seen) { census_.add(seen); }
+  void start_again();
+  // The number of events. It is an error if none matches a doubtful window's host, or a name given
+  // to the timescale's field.
+  Result<uint64_t> finish() const;
 
   const Census& census() const { return census_; }
-  const Doubts& doubts() const { return schema_.doubts; }
+  const Schema& schema() const { return schema_; }
 
   // With its span in that scope, or else in its widest. From any thread, but not during a scan.
   Mention mention(const Stamp& stamp, std::optional<Scope> scope = {}) const;
 
  private:
-  struct Closer {
-    void operator()(std::FILE* file) const;
-  };
-  using File = std::unique_ptr<std::FILE, Closer>;
-
-  struct Extent {
-    const Source* source = nullptr;
-    uint64_t first_line = 0;
-    uint64_t offset = 0;
-    size_t size = 0;
-    std::string kept;  // the padded text of the first few blocks
-  };
-
-  // Nothing at the end of the input. `buffer` must hold kBlockSize + kPadding bytes.
-  Result<std::optional<Block>> next(char* buffer);
-  Result<std::string_view> read(char* buffer);
-  void pass(std::string_view text);
-  Result<> check_all_matched() const;
+  // The first that has more to read, or null.
+  Result<File*> current_file(Buffer& buffer);
+  // Gives the lock up: before it reads a regular file, or after it has read a pipe.
+  Result<Block> read_next(File& file, Buffer& buffer, std::unique_lock<std::mutex>& lock);
+  Result<Block> block_from(Location place, Buffer& buffer) const;
 
   Schema schema_;
+  Progress* progress_;
   Census census_;
-  std::vector<Source> sources_;
-  std::deque<Extent> extents_;
-  uint32_t next_block_ = 0;
-  uint64_t bytes_in_blocks_ = 0;
-
-  size_t opened_ = 0;  // the open file is sources_[opened_ - 1]
-  File file_;
-  uint64_t line_ = 1;
-  uint64_t offset_ = 0;
-  std::string unfinished_;  // the start of a record that the last block had no room for
+  std::deque<File> files_;
+  bool has_pipe_ = false;
+  size_t current_ = 0;
+  std::map<Location, std::string> kept_;  // the first few blocks of pipes
+  size_t kept_bytes_ = 0;
 };
 
 }  // namespace sc::ledger

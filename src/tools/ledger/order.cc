@@ -7,7 +7,9 @@
 #include <deque>
 #include <future>
 #include <mutex>
+#include <unordered_map>
 
+#include "tools/ledger/merge.h"
 #include "tools/ledger/sorter.h"
 #include "tools/ledger/unread_lists.h"
 
@@ -35,14 +37,22 @@ tl::unexpected<std::string> fail_as_twins(const Input& input, const Stamp& a, co
               second.file, second.line, field, first.file, first.line, advice);
 }
 
-Result<uint64_t> check_by_file(Input& input, const Options& options, Scorecard& score) {
+tl::unexpected<std::string> fail_as_seq_twins(const Input& input, const Options& options,
+                                              const Stamp& a, const Stamp& b) {
+  return fail_as_twins(input, a, b, options.names[kSeq],
+                       ". If each host numbers its own events, use --by file");
+}
+
+// Each check gives the sequence that the ledger claims, if that is a single one.
+using Sequence = std::optional<Chain>;
+
+Result<Sequence> check_by_file(Input& input, const Options& options, Scorecard& score) {
   struct alignas(64) Pending {
     std::vector<Stamp> stamps;
   };
   std::vector<Pending> pending(options.threads);
-  const Source* current = nullptr;
-  Chain chain;
-  return input.scan(
+  SharedChain chain(options.threads, options.examples, /*by_file=*/true);
+  TRY(input.scan(
       options.threads,
       [&](unsigned worker, const Event& event) -> Result<> {
         if (event.seq || !event.after.empty())
@@ -51,34 +61,53 @@ Result<uint64_t> check_by_file(Input& input, const Options& options, Scorecard& 
         pending[worker].stamps.push_back(event.stamp);
         return {};
       },
-      [&](unsigned worker, const Source& source) {
-        if (std::exchange(current, &source) != &source) chain = {};
-        for (const Stamp& stamp : pending[worker].stamps) chain.add(stamp, score);
+      [&](unsigned worker, uint64_t block) {
+        chain.add(worker, block, pending[worker].stamps);
         pending[worker].stamps.clear();
-      });
+      }));
+  const Chain last = chain.finish(score);
+  return options.paths.size() == 1 ? Sequence(last) : std::nullopt;
 }
 
-Result<uint64_t> check_by_seq(Input& input, const Options& options, Scorecard& score) {
+Result<uint64_t> scan_numbered(Input& input, const Options& options, const auto& take) {
+  return input.scan(options.threads, [&](unsigned worker, const Event& event) -> Result<> {
+    if (!event.seq) return fail("this event has no {}", options.names[kSeq]);
+    return take(worker, Keyed{*event.seq, 0, event.stamp});
+  });
+}
+
+Result<Sequence> check_by_sorting(Input& input, const Options& options, Scorecard& score) {
   Sorter sorter(options.threads, options.memory_bytes);
-  const uint64_t events =
-      TRY(input.scan(options.threads, [&](unsigned worker, const Event& event) -> Result<> {
-        if (!event.seq) return fail("this event has no {}", options.names[kSeq]);
-        return sorter.add(worker, {*event.seq, 0, event.stamp});
-      }));
+  TRY(scan_numbered(input, options, std::bind_front(&Sorter::add, &sorter)));
 
   Chain chain;
   std::optional<Keyed> last;
   const auto judged = sorter.drain([&](const Keyed& record) -> Result<> {
     if (last && last->key == record.key) {
       if (last->stamp.same_spans(record.stamp)) return {};
-      return fail_as_twins(input, last->stamp, record.stamp, options.names[kSeq],
-                           ". If each host numbers its own events, use --by file");
+      return fail_as_seq_twins(input, options, last->stamp, record.stamp);
     }
     chain.add(record.stamp, score);
     last = record;
     return {};
   });
-  return judged.map([&] { return events; });
+  return judged.map([&] { return Sequence(chain); });
+}
+
+Result<Sequence> check_by_seq(Input& input, const Options& options, Scorecard& score) {
+  SharedChain chain(options.threads, options.examples, /*by_file=*/false);
+  const auto merged = merge_by_seq(input, options.threads, options.memory_bytes,
+                                   std::bind_front(&SharedChain::add, &chain));
+  if (!merged) {
+    // The merge meets errors in the order of `seq`. Name the first in the order of the input.
+    TRY(scan_numbered(input, options, [](unsigned, const Keyed&) { return Result<>{}; }));
+    return tl::unexpected(merged.error());
+  }
+  if (!merged->in_order) return check_by_sorting(input, options, score);
+  if (const auto& twins = merged->twins)
+    return fail_as_seq_twins(input, options, twins->first, twins->second);
+  TRY(input.finish());
+  return chain.finish(score);
 }
 
 // What a sorted record stands for. It is kept in the last bits of the id's hash, with a reference's
@@ -87,6 +116,14 @@ enum Mark : uint8_t { kEvent, kReference, kItem };
 constexpr uint64_t kMarks = 4;
 constexpr uint64_t kOnePosition = kMarks * kSetsOfSeparators;
 constexpr uint64_t kLastBits = kOnePosition << 16;
+
+// `first` is null if the ledger lacks it.
+void judge_reference(const Stamp* first, const Stamp& second, Scorecard& score) {
+  const Ruling ruling = first != nullptr ? judge(*first, second) : Ruling{Verdict::unproved};
+  score.add_claim(ruling, first, second);
+  score.add_resolution(first != nullptr ? resolution_of(ruling, *first, second) : kNoResolution);
+  score.add_neighbours(first, second);
+}
 
 // Each event comes out of the sorter just ahead of the references to it.
 Result<> judge_references(Sorter& sorter, unsigned shard, const Input& input,
@@ -105,9 +142,7 @@ Result<> judge_references(Sorter& sorter, unsigned shard, const Input& input,
     if (mark != kEvent) {
       const Stamp* first = same_id ? &named->stamp : nullptr;
       if (same_id && !any_found) any_found = true;  // a store each time would have threads contend
-      score.add_claim(first ? judge(*first, record.stamp) : Ruling{Verdict::unproved}, first,
-                      record.stamp);
-      score.add_neighbours(first, record.stamp);
+      judge_reference(first, record.stamp, score);
     } else if (!same_id) {
       named = record;
     } else if (!named->stamp.same_spans(record.stamp)) {
@@ -119,7 +154,7 @@ Result<> judge_references(Sorter& sorter, unsigned shard, const Input& input,
 
 // Events and references meet by sorting on 101 bits of the id's hash, and the Mark. The hash also
 // picks one of several sorters, which are merged side by side.
-Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard& score) {
+Result<Sequence> check_by_after(Input& input, const Options& options, Scorecard& score) {
   const unsigned shards = std::min(options.threads, 8U);
   std::deque<Sorter> sorters;
   while (sorters.size() < shards)
@@ -150,7 +185,7 @@ Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard&
     }
     return add(worker, event.id, kEvent, event.stamp);
   };
-  const uint64_t events = TRY(input.scan(options.threads, take));
+  TRY(input.scan(options.threads, take));
 
   std::atomic<bool> any_found = false;
   std::vector<std::future<Result<Scorecard>>> parts;
@@ -175,7 +210,19 @@ Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard&
   if (score.neighbours().pairs > 0 && !any_found)
     return fail("nothing to check: no {} names the {} of an event. Are the two written alike?",
                 options.names[kAfter], options.names[kId]);
-  return events;
+  return std::nullopt;
+}
+
+Outline outline_of(const Chain& chain, const Input& input, By by) {
+  Outline outline;
+  if (by == By::seq) outline.seqs = {input.census().lowest_seq, input.census().highest_seq};
+  for (const auto& [origin, bounds] : chain.bounds()) {
+    outline.groups.push_back({.bounds = bounds});
+    for (const Scope scope : kScopes)
+      if (origin[scope] != 0)
+        outline.groups.back().timescales[scope] = input.schema().timescales.name(origin[scope]);
+  }
+  return outline;
 }
 
 Result<By> claimed_by(Input& input) {
@@ -261,18 +308,58 @@ Result<Doubts> read_doubts(const Options& options) {
   return doubts;
 }
 
+// An event that a question names.
+struct Sought {
+  std::optional<Stamp> stamp;  // of its first record
+  std::string host;
+  std::optional<CommitStamp> commit_stamp;
+  std::optional<Stamp> twin;  // has the same id, but another span or stamp
+
+  void add(const Event& event) {
+    const bool first = !stamp || event.stamp.place < stamp->place;
+    if (stamp && (!stamp->same_spans(event.stamp) || commit_stamp != event.commit_stamp))
+      twin = first ? *stamp : event.stamp;
+    if (first) *this = {event.stamp, std::string(event.host), event.commit_stamp, twin};
+  }
+};
+
+Result<Claim> answer(const Question& question, const Sought& first, const Sought& second,
+                     const Input& input) {
+  const std::string& field = input.schema().names[kId];
+  for (const Sought* event : {&first, &second})
+    if (event->twin) return fail_as_twins(input, *event->stamp, *event->twin, field);
+  if (!first.stamp || !second.stamp)
+    return fail("{}none of the {} events has the {} {}", question.asked_at, input.census().events,
+                field, shown(first.stamp ? question.second : question.first));
+  Stamp a = *first.stamp;
+  Stamp b = *second.stamp;
+  input.schema().doubts.allow_for_lost_list(first.host, a);
+  input.schema().doubts.allow_for_lost_list(second.host, b);
+  Claim claim = claim_of({judge(a, b), a, b}, input);
+  claim.first->id = question.first;  // which a pipe may no longer have
+  claim.second.id = question.second;
+  if (first.commit_stamp) {
+    claim.serial = judge_serial(*first.commit_stamp, *second.commit_stamp);
+    claim.first->commit_stamp = first.commit_stamp->time;
+    claim.second.commit_stamp = second.commit_stamp->time;
+  }
+  return claim;
+}
+
 }  // namespace
 
 Result<Findings> check_order(const Options& options) {
   Doubts doubts = TRY(read_doubts(options));
   const FieldNames names = names_for(options.by, options.names);
   const bool serial = !names[kStamp].empty();
-  Input input(options.paths, serial ? without_spans(names) : names, std::move(doubts));
+  Input input(options.paths, serial ? without_spans(names) : names, std::move(doubts),
+              options.progress);
   const By by = TRY(options.by ? *options.by : claimed_by(input));
 
   constexpr std::array kChecks{check_by_seq, check_by_after, check_by_file};
   Scorecard score(options.examples);  // NOLINT(misc-const-correctness): the check changes it
-  const uint64_t events = TRY(kChecks[static_cast<size_t>(by)](input, options, score));
+  const Sequence sequence = TRY(kChecks[static_cast<size_t>(by)](input, options, score));
+  const uint64_t events = input.census().events;
 
   Findings findings{.by = by,
                     .serial = serial,
@@ -284,7 +371,9 @@ Result<Findings> check_order(const Options& options) {
                     .contradicted = score.count(Verdict::contradicted),
                     .doubtful = input.census().doubtful,
                     .unlisted = input.census().unlisted,
-                    .neighbours = score.neighbours()};
+                    .neighbours = score.neighbours(),
+                    .resolution_ns = score.resolution_ns()};
+  if (sequence) findings.outline = outline_of(*sequence, input, by);
   if (const auto& stamp = input.census().first_unlisted)
     findings.first_unlisted = input.mention(*stamp);
   for (const auto& pair : score.examples()) findings.examples.push_back(claim_of(pair, input));
@@ -295,44 +384,38 @@ Result<Findings> check_order(const Options& options) {
               by == By::seq ? "the ledger has only" : "no file has more than");
 }
 
-Result<Claim> check_pair(const Options& options, std::string_view first, std::string_view second) {
-  if (first == second) return fail("{} is given twice; name two events", shown(first));
+Result<std::vector<Claim>> check_pairs(const Options& options,
+                                       std::span<const Question> questions) {
+  std::unordered_map<std::string_view, Sought> sought;
+  sought.max_load_factor(0.125);  // so that most events meet an empty bucket
+  for (const auto& [first, second, asked_at] : questions) {
+    if (first == second)
+      return fail("{}{} is given twice; name two events", asked_at, shown(first));
+    sought.try_emplace(first);
+    sought.try_emplace(second);
+  }
   Doubts doubts = TRY(read_doubts(options));
-  Input input(options.paths, names_for(By::file, options.names), std::move(doubts));
-  const std::array ids{first, second};
-  std::array<std::optional<Stamp>, 2> found;
-  std::array<std::string, 2> hosts;
-  std::array<std::optional<CommitStamp>, 2> commit_stamps;
-  std::optional<std::pair<Stamp, Stamp>> twins;
-  std::mutex mutex;
-  const uint64_t events =
-      TRY(input.scan(options.threads, [&](unsigned /*worker*/, const Event& event) -> Result<> {
-        if (event.id == first || event.id == second) {
-          const std::scoped_lock lock(mutex);
-          const size_t i = event.id == first ? 0 : 1;
-          if (!found[i]) {
-            found[i] = event.stamp;
-            hosts[i] = event.host;
-            commit_stamps[i] = event.commit_stamp;
-          }
-          if (!found[i]->same_spans(event.stamp) || commit_stamps[i] != event.commit_stamp)
-            twins = {*found[i], event.stamp};
-        }
-        return Result<>{};
-      }));
-  if (twins) return fail_as_twins(input, twins->first, twins->second, options.names[kId]);
-  for (const size_t i : {0, 1}) {
-    if (!found[i])
-      return fail("none of the {} events has the {} {}", events, options.names[kId], shown(ids[i]));
-    input.doubts().allow_for_lost_list(hosts[i], *found[i]);
+  Input input(options.paths, names_for(By::file, options.names), std::move(doubts),
+              options.progress);
+  std::mutex mutex;  // guards the map's values
+  TRY(input.scan(options.threads, [&](unsigned /*worker*/, const Event& event) {
+    if (const auto found = sought.find(event.id); found != sought.end()) {
+      const std::scoped_lock lock(mutex);
+      found->second.add(event);
+    }
+    return Result<>{};
+  }));
+  std::vector<Claim> claims;
+  for (const Question& question : questions) {
+    Claim claim = TRY(answer(question, sought[question.first], sought[question.second], input));
+    claims.push_back(std::move(claim));
   }
-  Claim claim = claim_of({judge(*found[0], *found[1]), found[0], *found[1]}, input);
-  if (commit_stamps[0]) {
-    claim.serial = judge_serial(*commit_stamps[0], *commit_stamps[1]);
-    claim.first->commit_stamp = commit_stamps[0]->time;
-    claim.second.commit_stamp = commit_stamps[1]->time;
-  }
-  return claim;
+  return claims;
+}
+
+Result<Claim> check_pair(const Options& options, std::string_view first, std::string_view second) {
+  const Question question{std::string(first), std::string(second)};
+  return check_pairs(options, {&question, 1}).map([](const auto& claims) { return claims[0]; });
 }
 
 }  // namespace sc::ledger

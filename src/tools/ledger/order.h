@@ -8,11 +8,12 @@
 
 #include <algorithm>
 #include <string>
-#include <thread>
 #include <vector>
 
+#include "platform/os/process.h"
 #include "tools/ledger/input.h"
 #include "tools/ledger/scorecard.h"
+#include "tools/ledger/small_file.h"
 
 namespace sc::ledger {
 
@@ -23,14 +24,17 @@ enum class By : uint8_t {
   file,   // each file's own line order
 };
 
+inline constexpr unsigned kMostThreads = 256;
+
 struct Options {
   std::vector<std::string> paths;  // "-" is standard input
   FieldNames names = usual_field_names();
   std::vector<std::string> doubtful_paths;  // hosts' lists of windows and clear times
   std::optional<By> by;                     // nothing: the first of the three that the ledger has
   size_t examples = 5;                      // of each kind
-  unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
-  size_t memory_bytes = size_t{512} << 20;  // for sorting
+  unsigned threads = std::min(usable_cores(), kMostThreads);
+  size_t memory_bytes = size_t{512} << 20;  // for merging or sorting
+  Progress* progress = nullptr;
 };
 
 // A claim that `first` came before `second`.
@@ -48,6 +52,18 @@ struct Claim {
   }
 };
 
+// All that is needed of one sequence of events to judge it against those before and after it.
+struct Outline {
+  // The events that have the same timescales.
+  struct Group {
+    PerScope<std::optional<std::string>> timescales;
+    PerScope<Bounds> bounds;
+  };
+
+  std::optional<std::pair<int64_t, int64_t>> seqs;  // the first and the last
+  std::vector<Group> groups;
+};
+
 struct Findings {
   By by = By::file;
   bool serial = false;  // what was judged is the serial order of commit stamps, not the real order
@@ -61,7 +77,10 @@ struct Findings {
   uint64_t unlisted = 0;
   std::optional<Mention> first_unlisted;
   Neighbours neighbours;
-  std::vector<Claim> examples;  // the first claims of each verdict, from the worst to `unproved`
+  // Every two events that were further apart than this came in the claimed order.
+  uint64_t resolution_ns = kNoResolution;
+  std::optional<Outline> outline;  // if the ledger claims one sequence
+  std::vector<Claim> examples;     // the first claims of each verdict, from the worst to `unproved`
 
   Verdict verdict() const {
     if (contradicted > 0) return Verdict::contradicted;
@@ -73,5 +92,7 @@ struct Findings {
 Result<Findings> check_order(const Options& options);
 // Judges the claim that the event with id `first` came before the one with id `second`.
 Result<Claim> check_pair(const Options& options, std::string_view first, std::string_view second);
+// The same for each question, in one pass over the ledger.
+Result<std::vector<Claim>> check_pairs(const Options& options, std::span<const Question> questions);
 
 }  // namespace sc::ledger

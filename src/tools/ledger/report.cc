@@ -9,14 +9,11 @@ namespace sc::ledger {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Words = std::array<std::string_view, kVerdicts>;
 
-constexpr Words kVerdictWords{"proved", "unproved", "unrelated", "contradicted"};
 constexpr Words kOrders{"before", "uncertain", "unrelated", "after"};
 constexpr Words kSerialOrders{"before", "tied", "unrelated", "after"};
 constexpr Words kSerialReasons{"the first has the lower stamp", "the stamps have the same time",
                                "the stamps share no timescale", "the first has the higher stamp"};
-constexpr Words kScopeWords{"cluster", "region", "site"};
 constexpr Words kBys{"seq", "after", "file"};
 constexpr Words kBysInFull{"by sequence number", "by their references",
                            "by the order of lines within each file"};
@@ -124,7 +121,53 @@ std::string dumped(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
+std::string resolution_line(uint64_t ns, bool serial) {
+  if (ns == kNoResolution) return "Resolution: none, since some events can't be compared.\n";
+  return fmt::format("Resolution: {}. {} further apart than that are in the claimed order.\n",
+                     milliseconds(ns), serial ? "Stamps" : "Events");
+}
+
+Json json_of_resolution(uint64_t ns) { return ns == kNoResolution ? Json() : Json(ns); }
+
+std::string_view in_full(Verdict verdict) {
+  return verdict == Verdict::unrelated ? "unproved: some stamps are unrelated"
+                                       : word(kVerdictWords, verdict);
+}
+
+std::string conclusion(Verdict verdict, bool serial) {
+  return fmt::format("The {} is {}.\n{}", serial ? "serial order of the stamps" : "order",
+                     in_full(verdict),
+                     serial ? "That does not say which event came first; only spans can.\n" : "");
+}
+
 }  // namespace
+
+std::string to_text(const Joined& joined) {
+  std::string text;
+  for (const auto& [report, verdict] : joined.seams)
+    text += fmt::format("{}: that this part follows the earlier ones is {}.\n", report,
+                        in_full(verdict));
+  text += fmt::format("Joined {} report{} of {} events.\n", joined.reports,
+                      joined.reports == 1 ? "" : "s", joined.events);
+  if (joined.unlisted > 0)
+    text += fmt::format("Unlisted: {} of them prove nothing, since {}.\n", joined.unlisted,
+                        kUnlistedReason);
+  return text + resolution_line(joined.resolution_ns, joined.serial) +
+         conclusion(joined.verdict, joined.serial);
+}
+
+std::string to_json(const Joined& joined) {
+  Json seams = Json::array();
+  for (const auto& [report, verdict] : joined.seams)
+    seams.push_back({{"report", report}, {"verdict", word(kVerdictWords, verdict)}});
+  return dumped({{"verdict", word(kVerdictWords, joined.verdict)},
+                 {"judged", joined.serial ? "serial_order" : "real_order"},
+                 {"events", joined.events},
+                 {"reports", joined.reports},
+                 {"unlisted", joined.unlisted},
+                 {"resolution_ns", json_of_resolution(joined.resolution_ns)},
+                 {"seams", seams}});
+}
 
 std::string to_text(const Findings& findings) {
   std::string text;
@@ -138,36 +181,35 @@ std::string to_text(const Findings& findings) {
     text += fmt::format("Unlisted: {} of them prove nothing, since {}. The first is\n{}{}",
                         findings.unlisted, kUnlistedReason, line_of(*findings.first_unlisted),
                         kUnlistedRemedy);
+  text += resolution_line(findings.resolution_ns, findings.serial);
   text += line_of(findings.neighbours);
   text +=
       fmt::format("Claims: {} proved, {} unproved, {} contradicted{}.\n", findings.proved,
                   findings.unproved, findings.contradicted,
                   findings.unrelated > 0 ? fmt::format(", {} unrelated", findings.unrelated) : "");
-  text += fmt::format("The {} is {}.\n", findings.serial ? "serial order of the stamps" : "order",
-                      findings.verdict() == Verdict::unrelated
-                          ? "unproved: some stamps are unrelated"
-                          : word(kVerdictWords, findings.verdict()));
-  if (findings.serial) text += "That does not say which event came first; only spans can.\n";
-  return text;
+  return text + conclusion(findings.verdict(), findings.serial);
 }
 
 std::string to_json(const Findings& findings) {
   Json examples = Json::array();
   for (const Claim& claim : findings.examples)
     examples.push_back(json_of(claim, "verdict", kVerdictWords));
-  return dumped({{"verdict", word(kVerdictWords, findings.verdict())},
-                 {"judged", findings.serial ? "serial_order" : "real_order"},
-                 {"by", word(kBys, findings.by)},
-                 {"events", findings.events},
-                 {"files", findings.files},
-                 {"proved", findings.proved},
-                 {"unproved", findings.unproved},
-                 {"contradicted", findings.contradicted},
-                 {"unrelated", findings.unrelated},
-                 {"doubtful", findings.doubtful},
-                 {"unlisted", findings.unlisted},
-                 {"neighbours", json_of(findings.neighbours)},
-                 {"examples", examples}});
+  Json json{{"verdict", word(kVerdictWords, findings.verdict())},
+            {"judged", findings.serial ? "serial_order" : "real_order"},
+            {"by", word(kBys, findings.by)},
+            {"events", findings.events},
+            {"files", findings.files},
+            {"proved", findings.proved},
+            {"unproved", findings.unproved},
+            {"contradicted", findings.contradicted},
+            {"unrelated", findings.unrelated},
+            {"doubtful", findings.doubtful},
+            {"unlisted", findings.unlisted},
+            {"neighbours", json_of(findings.neighbours)},
+            {"resolution_ns", json_of_resolution(findings.resolution_ns)},
+            {"examples", examples}};
+  if (findings.outline) json["outline"] = json_of_outline(*findings.outline);
+  return dumped(json);
 }
 
 std::string to_text(const Claim& pair) {

@@ -29,6 +29,7 @@ void Scorecard::add(const Scorecard& other) {
     kind.kept.insert(other.kinds_[i].kept.begin(), other.kinds_[i].kept.end());
     trim(kind);
   }
+  add_resolution(other.resolution_ns_);
   neighbours_.pairs += other.neighbours_.pairs;
   for (const Scope scope : kScopes) neighbours_.proved[scope] += other.neighbours_.proved[scope];
 }
@@ -49,12 +50,16 @@ void Chain::add(const Stamp& stamp, Scorecard& score) {
   const Stamp* worst_with = &previous_;
   for (const Group& group : groups_) {
     const auto hardest = [&](Scope scope) -> const Stamp& {
-      const auto& [starts_last, ends_last] = group.extremes[scope];
-      return stamp.end(scope) < starts_last.start(scope) ? starts_last : ends_last;
+      const Extremes& of = group.extremes[scope];
+      return stamp.end(scope) < of.starts_last.start(scope) ? of.starts_last : of.ends_last;
     };
     const Ruling ruling = judge_in_shared_scopes(group.origin, stamp.origin, [&](Scope scope) {
       return judge(hardest(scope), stamp, scope);
     });
+    score.add_resolution(resolution_of(ruling, group.origin, stamp.origin, [&](Scope scope) {
+      return Edges{stamp.spans[scope].earliest,
+                   group.extremes[scope].ends_last.spans[scope].latest};
+    }));
     if (ruling.verdict <= worst.verdict) continue;
     worst = ruling;
     worst_with = ruling.scope ? &hardest(*ruling.scope) : &group.extremes.cluster().ends_last;
@@ -66,20 +71,77 @@ void Chain::add(const Stamp& stamp, Scorecard& score) {
   remember(stamp);
 }
 
+void Chain::Extremes::add(const Stamp& stamp, Scope scope) {
+  if (stamp.start(scope) >= starts_last.start(scope)) starts_last = stamp;
+  if (stamp.end(scope) >= ends_last.end(scope)) ends_last = stamp;
+  first_start = std::min(first_start, stamp.start(scope));
+  first_end = std::min(first_end, stamp.end(scope));
+}
+
 void Chain::remember(const Stamp& stamp) {
   previous_ = stamp;
   const auto group = std::ranges::find(groups_, stamp.origin, &Group::origin);
   if (group == groups_.end()) {
     groups_.push_back({stamp.origin});
-    groups_.back().extremes.all.fill({stamp, stamp});
+    for (const Scope scope : kScopes)
+      groups_.back().extremes[scope] = {stamp, stamp, stamp.start(scope), stamp.end(scope)};
     return;
   }
-  for (const Scope scope : kScopes) {
-    if (stamp.origin[scope] == 0) continue;
-    auto& [starts_last, ends_last] = group->extremes[scope];
-    if (stamp.start(scope) >= starts_last.start(scope)) starts_last = stamp;
-    if (stamp.end(scope) >= ends_last.end(scope)) ends_last = stamp;
+  for (const Scope scope : kScopes)
+    if (stamp.origin[scope] != 0) group->extremes[scope].add(stamp, scope);
+}
+
+void Chain::append(const Chain& later) {
+  for (const Group& theirs : later.groups_) {
+    const auto group = std::ranges::find(groups_, theirs.origin, &Group::origin);
+    if (group == groups_.end()) {
+      groups_.push_back(theirs);
+      continue;
+    }
+    for (const Scope scope : kScopes) {
+      if (theirs.origin[scope] == 0) continue;
+      Extremes& a = group->extremes[scope];
+      const Extremes& b = theirs.extremes[scope];
+      if (b.starts_last.start(scope) >= a.starts_last.start(scope)) a.starts_last = b.starts_last;
+      if (b.ends_last.end(scope) >= a.ends_last.end(scope)) a.ends_last = b.ends_last;
+      a.first_start = std::min(a.first_start, b.first_start);
+      a.first_end = std::min(a.first_end, b.first_end);
+    }
   }
+  if (!later.groups_.empty()) previous_ = later.previous_;
+}
+
+std::vector<std::pair<Origin, PerScope<Bounds>>> Chain::bounds() const {
+  std::vector<std::pair<Origin, PerScope<Bounds>>> all;
+  for (const Group& group : groups_) {
+    PerScope<Bounds> bounds;
+    for (const Scope scope : kScopes) {
+      const Extremes& of = group.extremes[scope];
+      bounds[scope] = {of.first_start, of.first_end, of.starts_last.start(scope),
+                       of.ends_last.end(scope)};
+    }
+    all.emplace_back(group.origin, bounds);
+  }
+  return all;
+}
+
+void SharedChain::add(unsigned worker, uint64_t piece, std::span<const Stamp> stamps) {
+  Chain own;
+  for (const Stamp& stamp : stamps) own.remember(stamp);
+  Chain before;
+  turns_.take(piece, [&] {
+    if (stamps.empty()) return;
+    const size_t file = stamps[0].place.file();
+    if (by_file_ && std::exchange(file_, file) != file) chain_ = {};
+    before = chain_;
+    chain_.append(own);
+  });
+  for (const Stamp& stamp : stamps) before.add(stamp, workers_[worker].score);
+}
+
+Chain SharedChain::finish(Scorecard& score) const {
+  for (const Worker& worker : workers_) score.add(worker.score);
+  return chain_;
 }
 
 }  // namespace sc::ledger

@@ -11,12 +11,28 @@
 
 namespace sc::ledger {
 
-// Where a record starts, in eight bytes. Locations sort as the input does.
-struct Location {
-  uint32_t block = 0;
-  uint32_t line = 0;  // within the block, from 0
+// Where a record starts. Locations sort as the input does.
+class Location {
+ public:
+  static constexpr unsigned kLineBits = 44;
+  static constexpr size_t kMostFiles = size_t{1} << (64 - kLineBits);
 
+  Location() = default;
+  Location(uint64_t file, uint64_t line, uint64_t offset)
+      : rank_(file << kLineBits | line), offset_(offset) {}
+
+  size_t file() const { return rank_ >> kLineBits; }
+  uint64_t line() const { return rank_ % (uint64_t{1} << kLineBits); }
+  uint64_t rank() const { return rank_; }  // both in one number
+  uint64_t offset() const { return offset_; }
+  Location further(uint64_t lines, uint64_t bytes) const {
+    return {file(), line() + lines, offset_ + bytes};
+  }
   auto operator<=>(const Location&) const = default;
+
+ private:
+  uint64_t rank_ = 0;
+  uint64_t offset_ = 0;
 };
 
 // A span as a ledger gives it: any 64-bit integers.
@@ -103,6 +119,31 @@ Ruling judge_in_shared_scopes(const Origin& a, const Origin& b, const auto& judg
 inline Ruling judge(const Stamp& first, const Stamp& second) {
   return judge_in_shared_scopes(first.origin, second.origin,
                                 [&](Scope scope) { return judge(first, second, scope); });
+}
+
+// A claim's resolution is the most by which its first event may truly have come after its second.
+// So if the two were further apart than that, they came in the claimed order.
+inline constexpr uint64_t kNoResolution = UINT64_MAX;
+
+// `Edges overlap_in(Scope)` gives the second's earliest edge, and the first's latest. Each shared
+// scope sets a limit, and the least holds. But no other scope may excuse a contradiction.
+uint64_t resolution_of(Ruling ruling, const Origin& a, const Origin& b, const auto& overlap_in) {
+  uint64_t least = kNoResolution;
+  for (const Scope scope : kScopes) {
+    if (a[scope] == 0 || a[scope] != b[scope]) continue;
+    if (ruling.verdict == Verdict::contradicted && scope != ruling.scope) continue;
+    const auto [from, to] = overlap_in(scope);
+    if (to <= from) return 0;
+    if (from != INT64_MIN && to != INT64_MAX)  // as an unlisted event has
+      least = std::min(least, static_cast<uint64_t>(to) - static_cast<uint64_t>(from));
+  }
+  return least;
+}
+
+inline uint64_t resolution_of(Ruling ruling, const Stamp& first, const Stamp& second) {
+  return resolution_of(ruling, first.origin, second.origin, [&](Scope scope) {
+    return Edges{second.spans[scope].earliest, first.spans[scope].latest};
+  });
 }
 
 }  // namespace sc::ledger

@@ -40,7 +40,7 @@ void UnreadLists::add_id(Separators separators) {
 }
 
 Result<> UnreadLists::add(unsigned worker, const Stamp& event, uint16_t position, Sign sign) {
-  const uint64_t place = uint64_t{event.place.block} << 32 | event.place.line;
+  const uint64_t place = event.place.rank();
   return signs_.add(worker,
                     {static_cast<int64_t>(place), uint64_t{position} * kSigns + sign, event});
 }
