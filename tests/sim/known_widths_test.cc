@@ -60,12 +60,12 @@ TEST_F(CutOffSite, IsBoundUnderTheLeewayToo) {
   EXPECT_THAT(failures(), IsEmpty());
 }
 
-// The bystanders reach 8.5 ms.
+// The bystanders reach 4.5 ms.
 TEST(KnownWidths, NeverExcuseTheScenariosOwnLimitWhereNoFaultHasHit) {
   Scenario scenario =
       load_scenario(SOURCE_DIR "/tests/sim/faults/steering/longer-route-widens-other-sites.toml")
           .value();
-  scenario.expect.max_half_width = 7ms;
+  scenario.expect.max_half_width = 4ms;
   EXPECT_THAT(simulate(scenario).failures, Contains(HasSubstr("with steered servers in reach")));
 }
 

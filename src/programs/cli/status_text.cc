@@ -5,6 +5,7 @@
 #include "programs/cli/output.h"
 #include "tools/admin/text.h"
 #include "tools/admin/utc.h"
+#include "tools/admin/verdicts.h"
 
 namespace sc::cli {
 namespace {
@@ -106,6 +107,18 @@ std::string key_text(const KeyStage& keys) {
   return fmt::format("{}, accepts {} to {}", keys.sends_with, keys.oldest, keys.newest);
 }
 
+// Of the servers that are neither sound anchors nor spares.
+std::string verdicts_text(const ClusterView& view) {
+  std::vector<Row> rows{{"SERVER", "VERDICT", "REASON"}};
+  for (const Member& member : view.roster.members) {
+    const Fitness verdict = verdict_on(member, view).value_or(Fitness::spare);
+    if (verdict != Fitness::sound && verdict != Fitness::spare)
+      rows.push_back(
+          {member.name, std::string(name_of(verdict)), std::string(reason_for(verdict))});
+  }
+  return rows.size() == 1 ? "" : '\n' + table_text(rows);
+}
+
 std::string servers_text(const ClusterView& view) {
   std::vector<Row> rows{
       {"SERVER", "SITE", "STATE", "EPOCH", "HALF-WIDTH", "CLOCK FAULTS", "VERSION", "KEY"}};
@@ -118,7 +131,7 @@ std::string servers_text(const ClusterView& view) {
                   std::to_string(status->clock_faults), status->version, key_text(status->keys)});
     }
   }
-  return table_text(rows);
+  return table_text(rows) + verdicts_text(view);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 
 #include "common/time/span.h"
 #include "common/wire/keys.h"
+#include "protocol/cluster/fitness.h"
 #include "protocol/cluster/scope_table.h"
 #include "protocol/utc/status.h"
 
@@ -98,13 +99,14 @@ struct ServerStatus {
   Duration creditable{};
   // Members that answer its small datagrams, but not the largest; only in answer to a probe.
   std::vector<ServerId> drops_large_to;
+  std::vector<ServerFitness> verdicts;  // from the steerer only
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
           distances, retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets,
           version, feature_level, keys,
           later(utc, history, old_key_read_ago, unheard, slowest_poll, lead, creditable,
-                drops_large_to));
+                drops_large_to, verdicts));
   }
 };
 

@@ -26,6 +26,9 @@ class ClusterSteerer final : private Mandate {
   Epoch epoch() const { return epoch_; }
   // What it will do if its anchors go on having no time.
   Step outlook(LocalTime now) const { return eras_.outlook(steerer_.frame(), *quorum_, now); }
+  std::vector<ServerFitness> verdicts(LocalTime now) const {
+    return steerer_.anchors().verdicts(*this, now);
+  }
 
  private:
   const std::shared_ptr<const Roster>& roster() const override { return quorum_->roster(); }
@@ -41,7 +44,7 @@ class ClusterSteerer final : private Mandate {
 
   std::optional<ClusterTime> steered_until(const Frame& last,
                                            const std::vector<ProbeReply>& replies);
-  bool awaits_sites(const Frame& first);
+  bool awaits_sites(const Frame& first, const std::vector<ProbeReply>& replies);
 
   Quorum* quorum_;
   Epoch epoch_;

@@ -5,6 +5,7 @@
 
 #include "common/base/vectors.h"
 #include "tools/admin/utc.h"
+#include "tools/admin/verdicts.h"
 
 namespace sc {
 namespace {
@@ -30,6 +31,9 @@ Json server_json(const ClusterView& view, const Member& member) {
   const ServerStatus* status = view.status_of(member.id());
   json["state"] = status != nullptr ? name_of(status->standing) : "unreachable";
   json["anchor"] = view.is_anchor(member);
+  const auto verdict = verdict_on(member, view);
+  json["verdict"] = verdict ? Json(name_of(*verdict)) : Json();
+  json["verdict_reason"] = verdict ? Json(reason_for(*verdict)) : Json();
   if (status == nullptr) return json;
   json["epoch"] = status->epoch;
   json.update(width_json(status->span ? std::optional(status->span->half_width()) : std::nullopt,

@@ -82,6 +82,15 @@ void add_sites(Exposition& out, const ServerStatus& status, const Roster& roster
   }
 }
 
+void add_verdicts(Exposition& out, const ServerStatus& status, const Roster& roster) {
+  if (status.verdicts.empty()) return;
+  out.begin_gauge("member_verdict", "1, with the steerer's verdict on that member as a label.");
+  for (const auto& [server, fitness] : status.verdicts) {
+    if (const Member* member = roster.find(server))
+      out.sample({{"member", member->name}, {"verdict", name_of(fitness)}}, 1);
+  }
+}
+
 void add_scopes(Exposition& out, const ServerSnapshot& snapshot) {
   if (votes_only(snapshot)) return;
   struct Own {
@@ -167,6 +176,7 @@ std::string server_metrics(const ServerSnapshot& snapshot, Duration age, const C
   add_software(out, snapshot);
   add_widths(out, snapshot);
   if (snapshot.roster) add_sites(out, snapshot.status, *snapshot.roster);
+  if (snapshot.roster) add_verdicts(out, snapshot.status, *snapshot.roster);
   add_scopes(out, snapshot);
   add_utc(out, snapshot);
   if (census != nullptr && snapshot.roster) add_hosts(out, *census, *snapshot.roster);

@@ -1,0 +1,168 @@
+#include "protocol/steering/routes.h"
+
+#include <algorithm>
+
+namespace sc {
+namespace {
+
+// A round trip has changed if it is off by this and so many times its jitter. Until then the other
+// sites pay a quarter of the change.
+constexpr Duration kLeastChange = 250us;
+constexpr int kJitters = 3;
+// The mean is over about so many frames, and the jitter over so many falls.
+constexpr int kMeanOver = 1024;
+constexpr int kJitterOver = 16;
+// Among the first frames, a shorter trip shows only that the earlier exchanges were late.
+constexpr int kFirstSamples = 20;
+// A change for which no one site is at fault is distance after so long.
+constexpr Duration kLasting = 10min;
+
+using Sites = std::map<SiteId, std::vector<const Candidate*>>;
+using Trips = std::vector<std::vector<Duration>>;
+
+// Between each two reports by their own link alone, with the drift since it was measured. A chain
+// would blame two sites for the loss of a third that linked them.
+Trips direct_trips(const Group& group, const Evidence& evidence) {
+  const std::vector<Report>& reports = evidence.reports();
+  Trips trips(reports.size(), std::vector(reports.size(), kLargestDuration));
+  for (const Candidate& one : group) {
+    for (const Link& link : one.report->links) {
+      const auto peer = evidence.report_on(link.peer);
+      if (!peer) continue;
+      const LocalTime here = one.report->at.ticks;
+      const LocalTime there = reports[*peer].at.ticks;
+      const Duration trip = -(link.out.least_gap(here, there, evidence.rates()) +
+                              link.back.least_gap(there, here, evidence.rates()));
+      trips[one.index][*peer] = trips[*peer][one.index] =
+          std::clamp(trip, 0ns, trips[one.index][*peer]);
+    }
+  }
+  return trips;
+}
+
+// What two anchors of one site have to two of the other, or the best two of one site to each other.
+Duration between(const std::vector<const Candidate*>& here,
+                 const std::vector<const Candidate*>& there, const auto& trip) {
+  std::vector<Duration> each;
+  for (const Candidate* one : here) {
+    std::vector<Duration> trips;
+    trips.reserve(there.size());
+    for (const Candidate* other : there) trips.push_back(one == other ? 0ns : trip(*one, *other));
+    each.push_back(second_best(std::move(trips)));
+  }
+  return second_best(std::move(each));
+}
+
+Duration longest(const std::vector<const Candidate*>& here,
+                 const std::vector<const Candidate*>& there, const Trips& trips) {
+  Duration most{};
+  for (const Candidate* one : here) {
+    for (const Candidate* other : there) {
+      if (one != other) most = std::max(most, trips[one->index][other->index]);
+    }
+  }
+  return most;
+}
+
+// By how much a site's pins pass its reserve.
+Duration paid_by(const std::vector<const Candidate*>& site, const Frame& last) {
+  std::vector<Duration> paid;
+  for (const Candidate* one : site) {
+    if (const Row* row = one->row) {
+      paid.push_back(pinned_lately(*row, last) ? row->pin.half_width() - row->reserve
+                                               : last.era.refuse);
+    }
+  }
+  return paid.empty() ? 0ns : std::max(second_best(std::move(paid)), 0ns);
+}
+
+// The signs that a site is the one with the fault, the strongest first.
+struct Signs {
+  int longer = 0;  // routes
+  int frayed = 0;  // other routes, on which only some links are
+  Duration paid{};
+};
+
+// A site that pays goes on doing so while one route is left, also under a new steerer. That is no
+// sign among many routes, since a congestion of all of them shows on some first.
+bool is_worse(const Signs& one, const Signs& other) {
+  if (one.longer != other.longer) return one.longer > other.longer;
+  if (one.frayed != other.frayed) return one.frayed > other.frayed;
+  return one.longer == 1 && one.paid > 2 * other.paid + kMuchWider;
+}
+
+}  // namespace
+
+void UsualTrip::begin_anew(Duration trip, ClusterTime now) {
+  samples_ = 1;
+  mean_ = last_ = trip;
+  usual_at_ = now;
+  longer_ = false;
+}
+
+void UsualTrip::add(Duration trip, bool fits, ClusterTime now) {
+  if (!usual_at_) usual_at_ = now;
+  const Duration tolerance = kLeastChange + kJitters * jitter_;
+  const bool shorter = samples_ == 0 ? fits : trip < mean_ - tolerance;
+  longer_ = samples_ == 0 ? !fits : trip - tolerance > mean_;
+  if (shorter || longer_) {
+    if ((shorter && samples_ < kFirstSamples) || now - *usual_at_ > kLasting) begin_anew(trip, now);
+    return;
+  }
+  // A link that has got worse only ages, so it can't pass for jitter.
+  const Duration fall = std::exchange(last_, trip) - trip;
+  if (fall > 0ns) jitter_ += (fall - jitter_) / std::min(samples_, kJitterOver);
+  samples_ = std::min(samples_ + 1, kMeanOver);
+  mean_ += (trip - mean_) / samples_;
+  usual_at_ = now;
+}
+
+Routes::Finding Routes::review(const Group& group, const Frame& last, const Timeline& line,
+                               const Evidence& evidence) {
+  Sites sites;
+  for (const Candidate& one : group) sites[one.report->site].push_back(&one);
+  if (line.empty()) trips_.clear();
+  if (line.empty() || sites.size() < 2) return {};
+  const Trips trips = direct_trips(group, evidence);
+  const auto direct = [&](const Candidate& a, const Candidate& b) {
+    return trips[a.index][b.index];
+  };
+  const auto chained = [&](const Candidate& a, const Candidate& b) {
+    return round_trip(evidence, a, b);
+  };
+  std::map<SiteId, Signs> signs;
+  std::map<SiteId, Duration> reserve;
+  for (const auto& [site, anchors] : sites) {
+    signs[site].paid = paid_by(anchors, last);
+    const bool is_new = std::ranges::count(line.rows, site, &Row::site) == 0;
+    reserve[site] = is_new ? 2 * last.era.refuse : last.reserve(line.scope, line.id, site);
+  }
+
+  std::vector<std::pair<SiteId, SiteId>> longer;
+  for (auto a = sites.begin(); a != sites.end(); ++a) {
+    for (auto b = a; b != sites.end(); ++b) {
+      if (a == b && a->second.size() < 2) continue;
+      const Duration need = between(a->second, b->second, chained) / 2;
+      UsualTrip& usual = trips_[{a->first, b->first}];
+      const Duration trip = between(a->second, b->second, direct);
+      usual.add(trip, need < reserve[a->first] + reserve[b->first] + kMuchWider, last.horizon);
+      if (usual.is_longer()) {
+        longer.emplace_back(a->first, b->first);
+        for (const SiteId end : {a->first, b->first}) ++signs[end].longer;
+      } else if (longest(a->second, b->second, trips) - trip > kStaleLink) {
+        for (const SiteId end : {a->first, b->first}) ++signs[end].frayed;
+      }
+    }
+  }
+
+  Finding finding{.disturbed = !longer.empty()};
+  for (auto [a, b] : longer) {
+    const bool first = is_worse(signs[a], signs[b]);
+    if (!first && !is_worse(signs[b], signs[a])) continue;
+    finding.at_fault.insert(first ? a : b);
+    trips_[{a, b}].keep(last.horizon);
+  }
+  return finding;
+}
+
+}  // namespace sc

@@ -1,0 +1,54 @@
+#pragma once
+
+// Tells distance, which the sites share, from a fault, which the site that has it pays for alone.
+//
+// A route is the direct link between two sites, or the network inside one. Its distance is the
+// round trip that it usually has. One that has become longer is charged to the end that has more
+// such routes. Only if nothing tells its two ends apart do they share it.
+
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include "protocol/steering/candidate.h"
+
+namespace sc {
+
+// One route's round trips, as the frames see them.
+class UsualTrip {
+ public:
+  // `fits`: the two sites' reserves cover it. No usual trip is learnt before they do, so a new
+  // steerer doesn't take a fault in progress for distance.
+  void add(Duration trip, bool fits, ClusterTime now);
+  bool is_longer() const { return longer_; }
+  // Otherwise a change that lasts becomes the usual.
+  void keep(ClusterTime now) { usual_at_ = now; }
+
+ private:
+  void begin_anew(Duration trip, ClusterTime now);
+
+  int samples_ = 0;
+  Duration mean_{};
+  Duration last_{};
+  Duration jitter_{};  // the mean fall when a better exchange comes
+  std::optional<ClusterTime> usual_at_;
+  bool longer_ = false;
+};
+
+class Routes {
+ public:
+  struct Finding {
+    bool disturbed = false;  // some route is longer than usual
+    std::set<SiteId> at_fault;
+  };
+
+  // Once a frame. `group` are the anchors with no fault of their own.
+  Finding review(const Group& group, const Frame& last, const Timeline& line,
+                 const Evidence& evidence);
+
+ private:
+  std::map<std::pair<SiteId, SiteId>, UsualTrip> trips_;
+};
+
+}  // namespace sc
