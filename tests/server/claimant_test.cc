@@ -243,6 +243,16 @@ class Voting : public testing::Test {
     claimant->on_answer(ids[n],
                         voter(n).on_claim(claimant->claim_for(ids[n]), LocalTime{now}).value());
   }
+  // By the first two voters.
+  void commit(Duration horizon) {
+    claimant->claim({.era = kEra, .horizon = ClusterTime{horizon}}, 0ns, {ids[0], ids[1]});
+    for (const size_t n : {0, 1}) {
+      call(n);
+      save(n);
+      call(n);
+    }
+    ASSERT_TRUE(claimant->committed());
+  }
 
   Roster roster;
   Claimant::Voters ids;
@@ -283,6 +293,29 @@ TEST_F(Voting, AFrameWaitsForTheFloorOnMostDisks) {
     call(n);
   }
   EXPECT_TRUE(claimant->committed());
+}
+
+TEST_F(Voting, AVoterIsTakenInOnlyByAFrameThatWasProbedAfterItsAnswer) {
+  for (const size_t n : {0, 1}) join(n, /*sure=*/true);
+  claimant->on_probe();
+  join(2, /*sure=*/true);
+  commit(1h);
+  claimant->on_probe();
+  EXPECT_TRUE(claimant->to_go_on(kEra.id, {ids[0], ids[2]}).value().blind);
+  commit(2h);
+  claimant->on_probe();
+  EXPECT_FALSE(claimant->to_go_on(kEra.id, {ids[0], ids[2]}).value().blind);
+}
+
+TEST_F(Voting, ALateClaimSetsNoVoterBack) {
+  for (const size_t n : {0, 1}) join(n, /*sure=*/true);
+  claimant->on_probe();
+  commit(1h);
+  const Claim late = claimant->claim_for(ids[0]);
+  commit(2h);
+  voter(0).on_claim(late, {});
+  const Joined told = voter(0).on_join({kKey, claimant->electorate(), 2, 1}).value();
+  EXPECT_EQ(told.last.value().horizon, ClusterTime{2h});
 }
 
 TEST_F(Voting, TheWaitTakesTwoCountersAndTheTokensFromBeforeIt) {

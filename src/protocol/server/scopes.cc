@@ -1,0 +1,223 @@
+#include "protocol/server/scopes.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/vectors.h"
+
+namespace sc {
+namespace {
+
+// A save that the cluster asks for takes along records of this age at most.
+constexpr Duration kRecordsPeriod = 500ms;
+// So many try in turn. The rest try together, and the voters choose by rank.
+constexpr uint32_t kMostTurns = 12;
+
+std::vector<VoterRecord> records_in(ByteView bytes) {
+  return decode<std::vector<VoterRecord>>(bytes).value_or(std::vector<VoterRecord>{});
+}
+
+}  // namespace
+
+Scopes::Scopes(ServerId self, ByteView found, uint64_t seed) : self_(self), random_(seed) {
+  for (const VoterRecord& record : records_in(found))
+    seats_.emplace(record.key, Seat{.voter = {record, random_()}});
+}
+
+void Scopes::advance(LocalTime now, Duration wall) {
+  now_ = now;
+  wall_ = ClusterTime{std::clamp(wall, 0ns, kLargestDuration / 3 * 2)};
+}
+
+Scopes::Seat& Scopes::seat_of(ScopeKey key) {
+  if (!seats_.contains(key)) seats_.emplace(key, Seat{.voter = {{key}, random_()}});
+  return seats_.at(key);
+}
+
+ScopeSteerer* Scopes::steerer_of(ScopeKey key) {
+  const auto seat = seats_.find(key);
+  return seat == seats_.end() ? nullptr : seat->second.steerer.get();
+}
+
+// Beyond what the holder has announced.
+Duration Scopes::silence(const Holder& holder) const {
+  return now_ - holder.heard - (holder.standby ? standby_period(roster_->settings) : 0ns);
+}
+
+void Scopes::on_message(ServerId from, const Join& join, Mail& out) {
+  if (!roster_ || !has(join.electorate.all(), self_)) return;
+  Seat& seat = seat_of(join.key);
+  const Holder& holder = seat.holder;
+  const auto order = join.electorate.generation <=> seat.voter.record().electorate.generation;
+  // One on standby gives way to anybody. The others are a majority, and know better.
+  const bool taken = holder.server != 0 && holder.server != from && !holder.standby &&
+                     silence(holder) < roster_->settings.takeover_after &&
+                     !join.bid.beats(holder.bid);
+  if (std::is_lt(order) || (std::is_eq(order) && taken)) return;
+  seat.holder = {from, join.bid, now_};
+  seat.awaits_disk.reset();
+  if (from != self_) seat.steerer.reset();
+  if (auto joined = seat.voter.on_join(join)) {
+    joined->wall = wall_;
+    out.letters.push_back({from, *joined});
+  } else {
+    seat.awaits_disk = join;
+  }
+}
+
+bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
+  Seat& seat = seat_of(claim.key);
+  auto claimed = seat.voter.on_claim(claim, now_);
+  if (!claimed) return false;
+  claimed->wall = wall_;
+  out.letters.push_back({from, *claimed});
+  if (claimed->result == Claimed::Result::void_token) return false;
+  seat.holder = {from, claim.bid, now_, claim.standby};
+  seat.awaits_disk.reset();
+  if (claimed->result == Claimed::Result::saving) seat.awaits_disk = claim;
+  if (claim.news) {
+    seat.anchors = claim.news->anchors;
+    if (std::exchange(seat.horizon, claim.news->horizon) != claim.news->horizon)
+      seat.framed_at = now_;
+  }
+  return true;
+}
+
+Result<> Scopes::on_word(const ScopeWord& word) {
+  ScopeSteerer* steerer = steerer_of(word.key);
+  if (steerer == nullptr) return fail("another server steers the scope now; run the command again");
+  return steerer->on_word(word);
+}
+
+// To the rules, this is a restart on a disk that has lost its generation.
+void Scopes::leave_history() {
+  strayed_ = true;
+  followed_.reset();
+}
+
+void Scopes::follow(const ClusterView& cluster) {
+  if (cluster.table == nullptr) return;
+  const std::tuple state{cluster.table->written, cluster.latest, cluster.steers};
+  if (std::exchange(followed_, state) == state) return;
+  if (cluster.latest && std::exchange(strayed_, false)) {
+    for (auto& [key, seat] : seats_) {
+      const ScopeEntry* entry = cluster.table->find(key);
+      const VoterRecord& record = seat.voter.record();
+      if (entry == nullptr || entry->electorate.generation < record.electorate.generation)
+        seat = {.voter = {{.key = key, .floor = record.floor}, random_()}};
+    }
+  }
+  for (const ScopeEntry& entry : cluster.table->entries) {
+    if (!seats_.contains(entry.key) && !has(entry.electorate.all(), self_) &&
+        !(cluster.steers && entry.electorate.joint() && entry.electorate.voters.empty()))
+      continue;
+    Seat& seat = seat_of(entry.key);
+    // A scope that has never had a steerer need not wait for one to fall silent.
+    if (seat.voter.record().electorate.ended())
+      seat.holder = {.heard = now_ - roster_->settings.takeover_after};
+    seat.voter.follow(entry.electorate, entry.floor, cluster.latest);
+  }
+}
+
+void Scopes::contend(ScopeKey key, Seat& seat, const ClusterView& cluster) {
+  const Electorate& electorate = seat.voter.record().electorate;
+  const std::vector<ServerId>& servers = electorate.voters.servers;
+  const auto rank = static_cast<uint32_t>(std::ranges::find(servers, self_) - servers.begin());
+  // A scope that is ending has no servers left, so the cluster's steerer calls its roll.
+  const bool eligible =
+      servers.empty() ? electorate.joint() && cluster.steers : rank < servers.size();
+  const Duration takeover = roster_->settings.takeover_after;
+  const bool renews = seat.steerer && seat.steerer->generation() != electorate.generation;
+  if (seat.steerer && !renews && seat.steerer->over()) {
+    seat.rests_until = now_ + scaled(takeover, 1 + random_.fraction());
+    seat.steerer.reset();
+  }
+  if (renews || !eligible) seat.steerer.reset();
+  seat.next_try = kNever;
+  if (seat.steerer || !eligible) return;
+  const Duration turn = takeover + takeover / 10 * std::min(rank, kMostTurns);
+  const LocalTime due = std::max(now_ - silence(seat.holder) + turn, seat.rests_until);
+  if (now_ < due && !renews) {
+    seat.next_try = due;
+    return;
+  }
+  seat.steerer = std::make_unique<ScopeSteerer>(
+      self_, key, electorate, rank, seat.anchors.empty() ? cluster.frame->anchors : seat.anchors,
+      random_(), now_);
+}
+
+std::vector<ScopeReport> Scopes::step(const ClusterView& cluster, Mail& out) {
+  std::vector<ScopeReport> reports;
+  if (!cluster.roster) return reports;
+  if (roster_ != cluster.roster) roster_ = cluster.roster;
+  follow(cluster);
+  for (auto& [key, seat] : seats_) {
+    contend(key, seat, cluster);
+    if (!seat.steerer) continue;
+    seat.steerer->step(cluster, now_, out);
+    const ScopeEntry* entry = cluster.table != nullptr ? cluster.table->find(key) : nullptr;
+    if (entry == nullptr) continue;
+    if (const auto report = seat.steerer->take_report(*entry)) reports.push_back(*report);
+  }
+  return reports;
+}
+
+LocalTime Scopes::next_timer() const {
+  LocalTime due = kNever;
+  for (const auto& [key, seat] : seats_)
+    due = std::min(due, seat.steerer ? seat.steerer->next_timer() : seat.next_try);
+  return due;
+}
+
+std::optional<Scopes::Records> Scopes::take_records(const std::function<ScopeSpans()>& spans) {
+  if (seats_.empty()) return std::nullopt;
+  const bool due = now_ >= next_records_;
+  if (due) next_records_ = now_ + kRecordsPeriod;
+  bool urgent = false;
+  for (auto& [key, seat] : seats_) {
+    if (due) seat.voter.tie(spans());
+    urgent = seat.voter.take_urgency() || urgent;
+  }
+  if (!due && !urgent) return std::nullopt;
+  std::vector<VoterRecord> records;
+  records.reserve(seats_.size());
+  for (const auto& [key, seat] : seats_) records.push_back(seat.voter.record());
+  return Records{encode(records), urgent};
+}
+
+void Scopes::on_saved(ByteView records, Mail& out) {
+  for (VoterRecord& record : records_in(records)) {
+    Seat& seat = seat_of(record.key);
+    seat.voter.on_saved(std::move(record));
+    const Holder holder = seat.holder;
+    if (const auto message = std::exchange(seat.awaits_disk, std::nullopt))
+      std::visit([&](const auto& held) { on_message(holder.server, held, out); }, *message);
+    seat.holder = holder;  // which has not been heard again
+  }
+}
+
+bool Scopes::sure(ScopeKey key) const {
+  const auto seat = seats_.find(key);
+  return seat != seats_.end() && seat->second.voter.sure();
+}
+
+std::vector<ScopeSteering> Scopes::status() const {
+  std::vector<ScopeSteering> all;
+  for (const auto& [key, seat] : seats_) {
+    const VoterRecord& record = seat.voter.record();
+    if (!roster_ || (!seat.steerer && !has(record.electorate.all(), self_))) continue;
+    const Settings& settings = roster_->settings;
+    const bool held = seat.holder.bid.backed && silence(seat.holder) < settings.takeover_after;
+    const Duration longest = 2 * (settings.frame_period + standby_period(settings));
+    all.push_back({.key = key,
+                   .generation = record.electorate.generation,
+                   .steerer = held ? seat.holder.server : 0,
+                   .era = record.floor.era.id,
+                   .sure = seat.voter.sure(),
+                   .steered = seat.framed_at && now_ - *seat.framed_at < longest});
+    if (seat.steerer) seat.steerer->describe(all.back());
+  }
+  return all;
+}
+
+}  // namespace sc

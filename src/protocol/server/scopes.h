@@ -1,0 +1,88 @@
+#pragma once
+
+// A server's part in steering sites and regions, from kOwnScopesLevel on: its vote in each, and its
+// tries at steering them. Times here are on the quorum's timeline, and only choose who tries.
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "protocol/server/scope_steerer.h"
+#include "protocol/server/voter.h"
+
+namespace sc {
+
+class Scopes {
+ public:
+  // `found` is what the disk holds of `take_records`, or empty.
+  Scopes(ServerId self, ByteView found, uint64_t seed);
+
+  // Before each event.
+  void advance(LocalTime now, Duration wall);
+  void on_message(ServerId from, const Join& join, Mail& out);
+  // Whether it came from the steerer that has this server's token.
+  bool on_message(ServerId from, const Claim& claim, Mail& out);
+  void on_answer(ServerId from, ScopeKey key, const auto& answer) {
+    if (ScopeSteerer* steerer = steerer_of(key)) steerer->on_answer(from, answer, now_);
+  }
+  Result<> on_word(const ScopeWord& word);
+  // The register that the generations came from was a stray's.
+  void leave_history();
+  // After each event. Returns what the cluster's steerer should hear.
+  std::vector<ScopeReport> step(const ClusterView& cluster, Mail& out);
+  LocalTime next_timer() const;
+
+  struct Records {
+    Bytes bytes;
+    bool urgent = false;  // else they can wait for the server's next save
+  };
+  // For the disk, when they are due. `spans` gives the server's present ones.
+  std::optional<Records> take_records(const std::function<ScopeSpans()>& spans);
+  void on_saved(ByteView records, Mail& out);
+
+  bool sure(ScopeKey key) const;
+  std::vector<ScopeSteering> status() const;
+
+ private:
+  // The steerer that a voter last gave way to.
+  struct Holder {
+    ServerId server = 0;
+    Bid bid;
+    LocalTime heard;
+    bool standby = false;
+  };
+
+  struct Seat {
+    Voter voter;
+    Holder holder;
+    std::optional<std::variant<Join, Claim>> awaits_disk;  // the holder's last message
+    std::vector<ServerId> anchors;                         // by the holder's news
+    std::optional<LocalTime> framed_at;                    // when that last had a new frame
+    ClusterTime horizon;                                   // of that frame
+    std::unique_ptr<ScopeSteerer> steerer;
+    LocalTime rests_until;
+    LocalTime next_try = kNever;
+  };
+
+  Seat& seat_of(ScopeKey key);
+  ScopeSteerer* steerer_of(ScopeKey key);
+  Duration silence(const Holder& holder) const;
+  void follow(const ClusterView& cluster);
+  void contend(ScopeKey key, Seat& seat, const ClusterView& cluster);
+
+  ServerId self_;
+  Random random_;
+  std::map<ScopeKey, Seat> seats_;
+  std::shared_ptr<const Roster> roster_;
+  LocalTime now_;
+  ClusterTime wall_;
+  // When the table was written, and the view's `latest` and `steers`.
+  std::optional<std::tuple<Generation, bool, bool>> followed_;
+  bool strayed_ = false;
+  LocalTime next_records_;
+};
+
+}  // namespace sc
