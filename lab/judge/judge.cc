@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/base/vectors.h"
+#include "judge/claims.h"
 #include "judge/epochs.h"
 #include "judge/expectations.h"
 #include "judge/hosts.h"
@@ -38,6 +39,7 @@ struct Judge::State {
         hosts(scenario, nodes),
         timescales(scenario),
         epochs(nodes),
+        claims(nodes),
         timelines{{Timeline(scenario), Timeline(scenario), Timeline(scenario)}},
         held(timelines),
         sample_hosts(scenario.sites.size()) {
@@ -107,7 +109,8 @@ struct Judge::State {
         report.failures.push_back(fmt::format("{} = {}; first: {}", key, found.count, found.first));
       return found.count;
     };
-    const std::vector<std::string> misrule = epochs.violations();
+    std::vector<std::string> misrule = epochs.violations();
+    std::ranges::reverse_copy(claims.violations(), std::back_inserter(misrule));
     report.order_violations = count(disorder, "order_violations");
     report.growth_violations = count(total.growth, "growth_violations");
     report.overwide_reads = count(total.overwide, "overwide_reads");
@@ -148,6 +151,7 @@ struct Judge::State {
   std::condition_variable backlog_shrank;
   std::vector<OrderCheck> orders;  // by timescale; a feed has the same lane in each
   EpochCheck epochs;
+  ClaimCheck claims;
   PerScope<Timeline> timelines;
   PerScope<Timeline> held;  // without the reads that are expected to be too wide, if any are
   std::map<KnownWidth, Violations> known_widths;
@@ -328,6 +332,7 @@ void Judge::on_strike(size_t number, const Strike& strike) {
 void Judge::on_event(NodeId server, RunTime at, const Event& event) {
   const std::scoped_lock lock(state_->mutex);
   state_->epochs.on_event(server, at, event);
+  state_->claims.on_event(server, at, event);
   if (event.kind == Event::Kind::alarm) ++state_->alarms;
 }
 
@@ -385,6 +390,11 @@ void Judge::prolong_exposure(NodeId host, RunTime now) {
 void Judge::on_span_replaced(NodeId host) { state_->hosts.on_span_replaced(host); }
 
 bool Judge::exposed(NodeId host, RunTime at) const { return state_->hosts.exposed(host, at); }
+
+std::optional<NodeId> Judge::site_steerer(SiteIndex site) const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->claims.steerer({Scope::site, id_of(state_->scenario.sites[site].name)});
+}
 
 std::vector<Moment> Judge::last_second() const {
   const std::scoped_lock lock(state_->mutex);

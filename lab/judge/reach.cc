@@ -17,11 +17,14 @@ std::vector<Reach::Site> sites_in(const Scenario& scenario, const std::vector<Re
   });
 }
 
-Reach::Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exchanges)
+Reach::Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exchanges,
+             std::optional<OwnScopes> own_scopes)
     : members_(std::move(members)),
       sites_(std::move(sites)),
       exchanges_(std::move(exchanges)),
+      own_scopes_(std::move(own_scopes)),
       steered_(sites_.size()) {
+  for (const Server& member : members_) layout_[member.id] = scopes_of(member.site, sites_);
   link_sites();
   std::vector<Group> groups;
   for (size_t i = 0; i < members_.size(); ++i) {
@@ -38,7 +41,7 @@ Reach::Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exc
                                                     : nullptr;
   };
   for (SiteIndex site = 0; site < sites_.size(); ++site) {
-    const Group* of_cluster = winner(site, Scope::cluster);
+    const Group* of_cluster = own_scopes_ ? nullptr : winner(site, Scope::cluster);
     for (const Scope voters : kScopes) {
       const Group* own = winner(site, voters);
       for (size_t i = 0; i < members_.size(); ++i) {
@@ -89,19 +92,43 @@ Reach::Group Reach::group_of(size_t first) const {
 }
 
 // One server from outside breaks a tie. The product may choose any, so all must be in reach.
+Reach::Turnout Reach::turnout(const Group& group, const Layout& layout, SiteIndex site,
+                              Scope scope) const {
+  const ScopeId id = scopes_of(site, sites_)[scope];
+  Turnout votes;
+  for (const auto& [server, scopes] : layout) {
+    const auto member = std::ranges::lower_bound(members_, server, {}, &Server::id);
+    const bool reached = member != members_.end() && member->id == server &&
+                         group.reaches[member - members_.begin()];
+    if (id != 0 && scopes[scope] == id) {
+      ++votes.servers;
+      votes.reached += reached ? 1 : 0;
+      votes.sure += reached && !member->unsure[scope] ? 1 : 0;
+    } else {
+      votes.outsider = votes.outsider.value_or(true) && reached;
+      votes.outsider_sure &= reached && !member->unsure.cluster();
+    }
+  }
+  return votes;
+}
+
 bool Reach::has_majority(const Group& group, SiteIndex site, Scope scope) const {
   const auto inside = [&](size_t i) { return share(site, members_[i].site, scope); };
   if (std::ranges::none_of(group.servers, inside)) return false;
-  int lead = 0;
-  std::optional<bool> outsider;
-  for (size_t i = 0; i < members_.size(); ++i) {
-    if (inside(i)) {
-      lead += group.reaches[i] ? 1 : -1;
-    } else {
-      outsider = outsider.value_or(true) && group.reaches[i];
-    }
-  }
-  return lead > 0 || (lead == 0 && outsider.value_or(false));
+  const Turnout present = turnout(group, layout_, site, scope);
+  if (!own_scopes_ || scope == Scope::cluster) return present.most(present.reached, true);
+  const Turnout cluster = turnout(group, layout_, site, Scope::cluster);
+  const bool seated = cluster.most(cluster.reached, false);
+  // A voter that has restarted counts again by the cluster, by a majority of others, or if all
+  // answer.
+  const auto enough = [&](const Turnout& votes) {
+    if (votes.servers == 0) return seated && present.all();  // the scope is new
+    return seated ? votes.most(votes.reached, true)
+                  : votes.most(votes.sure, votes.outsider_sure) || votes.all();
+  };
+  return enough(present) && std::ranges::all_of(own_scopes_->earlier, [&](const Layout& layout) {
+           return enough(turnout(group, layout, site, scope));
+         });
 }
 
 bool Reach::share(SiteIndex a, SiteIndex b, Scope scope) const {
@@ -111,6 +138,10 @@ bool Reach::share(SiteIndex a, SiteIndex b, Scope scope) const {
 
 bool Reach::steered(SiteIndex site, Scope voters) const {
   return std::ssize(steered_[site][voters]) >= sites_[site].needed;
+}
+
+bool Reach::steered(const Server& server, Scope voters) const {
+  return has(steered_[server.site][voters], server.id);
 }
 
 bool Reach::serves(SiteIndex site, NodeId host, Scope voters) const {

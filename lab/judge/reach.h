@@ -4,6 +4,8 @@
 // majority of that scope's voters. This says who reaches whom, for every judge of widths.
 
 #include <functional>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "scenario/situation.h"
@@ -19,18 +21,32 @@ class Reach {
     NodeId id = 0;
     SiteIndex site = 0;
     bool works = false;
+    PerScope<bool> unsure;  // it has restarted, and has not been steered in that scope since
   };
   struct Site {
     int needed = 2;  // of its servers, to be believed
     ScopeId region = 0;
   };
   using Exchanges = std::function<bool(NodeId, NodeId)>;
+  // Each member's scopes, by one roster.
+  using Layout = std::map<NodeId, PerScope<ScopeId>>;
+  // From kOwnScopesLevel on.
+  struct OwnScopes {
+    std::vector<Layout> earlier;  // whose voters may have yet to hand over
+  };
 
-  Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exchanges);
+  Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exchanges,
+        std::optional<OwnScopes> own_scopes = std::nullopt);
 
-  // Whether enough of the site's servers reach a majority of the cluster, whose steerer can pin
-  // every scope, or else of the voters of their own scope of the kind `voters`.
+  static PerScope<ScopeId> scopes_of(SiteIndex site, const std::vector<Site>& sites) {
+    return {{kClusterScope, sites[site].region, site + 1}};
+  }
+
+  // Whether enough of the site's servers reach a majority of the voters of their own scope of the
+  // kind `voters`. Without `own_scopes` a majority of the cluster does too, since its steerer pins
+  // every scope.
   bool steered(SiteIndex site, Scope voters) const;
+  bool steered(const Server& server, Scope voters) const;
   // The same, of those that `host` reaches.
   bool serves(SiteIndex site, NodeId host, Scope voters) const;
   // The sites that serve a host of `home`, and lie in its scope of this kind.
@@ -50,10 +66,26 @@ class Reach {
   void link_sites();
   Group group_of(size_t first) const;
   bool has_majority(const Group& group, SiteIndex site, Scope scope) const;
+  // The votes of one list that a group can get.
+  struct Turnout {
+    int servers = 0;
+    int reached = 0;
+    int sure = 0;
+    std::optional<bool> outsider;  // whether all that may be its outsider are in reach, if any is
+    bool outsider_sure = true;
+
+    bool most(int votes, bool tie) const {
+      return 2 * votes + (tie && outsider.value_or(false) ? 1 : 0) > servers;
+    }
+    bool all() const { return reached == servers && (servers != 2 || outsider.value_or(true)); }
+  };
+  Turnout turnout(const Group& group, const Layout& layout, SiteIndex site, Scope scope) const;
 
   std::vector<Server> members_;
   std::vector<Site> sites_;
   Exchanges exchanges_;
+  std::optional<OwnScopes> own_scopes_;
+  Layout layout_;
   std::vector<bool> linked_;
   std::vector<PerScope<std::vector<NodeId>>> steered_;  // by site, and by the kind of voters
 };

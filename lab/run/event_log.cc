@@ -11,8 +11,9 @@ namespace sc::lab {
 namespace {
 
 // In the order of Event::Kind.
-constexpr std::array<std::string_view, 6> kKinds{
-    "elected", "stepped_down", "frame_proposed", "frame_committed", "notice", "alarm"};
+constexpr std::array<std::string_view, 9> kKinds{
+    "elected", "stepped_down", "frame_proposed", "frame_committed", "notice",
+    "alarm",   "scope_probed", "scope_claimed",  "scope_committed"};
 
 }  // namespace
 
@@ -48,10 +49,13 @@ std::optional<LoggedEvent> EventLog::parse(std::string_view line) const {
     const auto server = testbed_->server_named(json.at("server").get<std::string>());
     const auto* kind = std::ranges::find(kKinds, json.at("kind").get<std::string>());
     if (!server || kind == kKinds.end()) return std::nullopt;
+    ScopeKey scope;
+    if (json.contains("site_id")) scope = {Scope::site, json.at("site_id")};
+    if (json.contains("region_id")) scope = {Scope::region, json.at("region_id")};
     return LoggedEvent{*server,
                        Duration{json.at("raw_ns").get<int64_t>()},
                        {static_cast<Event::Kind>(kind - kKinds.begin()), json.at("epoch"),
-                        json.at("sequence"), json.at("text")}};
+                        json.at("sequence"), json.at("text"), scope}};
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }

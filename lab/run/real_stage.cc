@@ -118,8 +118,11 @@ void RealStage::apply_extra(const Fault& fault, std::optional<NodeId> node, bool
   if (fault.action == Action::transfer && on_server) {
     parts_.administrator.ask(Transfer{id_of(parts_.testbed.node(*node).name)});
   }
-  if (fault.action == Action::recover)
+  if (const auto word = scope_word(fault)) {
+    parts_.administrator.ask(*word);
+  } else if (fault.action == Action::recover) {
     parts_.administrator.ask(Recover{.word = fault.word, .down_for = fault.down_for});
+  }
   if (fault.action == Action::rotate_keys) rotation_steps_left_ += kRotationSteps;
 }
 

@@ -26,6 +26,7 @@ class RealStage : public Stage {
     Storm& storm;
     EventLog& events;
     Administrator& administrator;
+    const Judge& judge;
   };
 
   explicit RealStage(const Parts& parts);
@@ -36,6 +37,9 @@ class RealStage : public Stage {
 
   std::optional<NodeId> steerer() override;
   std::optional<NodeId> anchor(SiteIndex site) override;
+  std::optional<NodeId> site_steerer(SiteIndex site) override {
+    return parts_.judge.site_steerer(site);
+  }
   void kill(NodeId node) override;
   void start(NodeId node, DiskFate disk, bool reboot) override;
   void set_paused(NodeId node, bool paused) override;

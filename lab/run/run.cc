@@ -99,7 +99,7 @@ class Run : private Audience {
         storm_(testbed, own_.relay->addresses()),
         administrator_(testbed, own_.relay->addresses(), judge_),
         stage_({testbed, own_.clocks, *own_.relay, firewall_, own_.disks, fleet_, storm_,
-                own_.events, administrator_}),
+                own_.events, administrator_, judge_}),
         director_(testbed.scenario(), testbed.nodes(), stage_, *this) {}
 
   Result<Report> perform() {

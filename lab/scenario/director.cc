@@ -148,7 +148,8 @@ class Director::Play {
     const Strike& strike = in_force_[number] = std::move(*aimed);
     for (const NodeId id : strike.targets) remember(fault, id);
     audience_.on_strike(number, strike);
-    if (fault.action == Action::recover && fault.word == Word::none) give_up_the_dead();
+    if (fault.action == Action::recover && fault.word == Word::none && !fault.scope)
+      give_up_the_dead();
     State wanted = derive();
     audience_.on_situation(now, wanted.situation);
     reconcile(std::move(wanted));

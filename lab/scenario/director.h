@@ -19,6 +19,7 @@ class Stage {
 
   virtual std::optional<NodeId> steerer() = 0;  // in office; otherwise the fault waits for one
   virtual std::optional<NodeId> anchor(SiteIndex site) = 0;  // the first of its anchors that runs
+  virtual std::optional<NodeId> site_steerer(SiteIndex site) = 0;  // of its own scope
 
   virtual void kill(NodeId node) = 0;  // it may be paused
   // Also a spare's first start, with an empty disk. Hosts have no disk.

@@ -226,6 +226,7 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
   scenario.machines = read_machines(top.table("machines"), scenario.sites);
   scenario.expect = read_expect(top.table("expect"), scenario);
   read_faults(top, scenario);
+  if (has_own_scopes(scenario)) std::erase(scenario.expect.too_wide, KnownWidth::cut_off_scope);
   size_t servers = 0;
   for (const Site& site : scenario.sites) servers += site.servers;
   scenario.utc = read_utc_plan(top.table("utc"), servers);
@@ -235,6 +236,11 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
 }
 
 }  // namespace
+
+bool has_own_scopes(const Scenario& scenario) {
+  return scenario.settings.feature_level >= kOwnScopesLevel ||
+         std::ranges::count(scenario.faults, Action::raise_level, &Fault::action) > 0;
+}
 
 // A site that gives no time asks the servers of other sites, which need not be in its region.
 PerScope<ScopeId> stamped_scopes(const Scenario& scenario, SiteIndex site) {

@@ -14,8 +14,8 @@
 #include <vector>
 
 #include "common/base/result.h"
-#include "protocol/cluster/roster.h"
-#include "protocol/quorum/word.h"
+#include "protocol/cluster/scope_table.h"
+#include "protocol/quorum/scope_word.h"
 #include "scenario/known_widths.h"
 #include "scenario/recording.h"
 #include "scenario/utc_plan.h"
@@ -88,6 +88,7 @@ struct Target {
     none,
     steerer,
     steerer_site,
+    site_steerer,
     anchor,
     liar,
     others,  // the rest of the liar's site's members
@@ -186,6 +187,7 @@ struct Fault {
   Word word = Word::none;              // recover
   Duration down_for{};                 // recover
   std::optional<SiteIndex> only_site;  // recover: the operator reaches no other (`sim`)
+  std::optional<ScopeKey> scope;       // recover: only this one
   std::optional<Target> peers;         // sever, paths, mtu; none: all but the target
   Hindrance hindrance;
 };
@@ -251,10 +253,14 @@ inline bool is_partial(Action action) { return action >= Action::sever && action
 // What a fault does to the settings as it begins or ends; empty if nothing.
 std::function<void(Settings&)> settings_edit(const Fault& fault, const Scenario& scenario,
                                              bool begins);
+// That of a `recover` for one scope.
+std::optional<ScopeWord> scope_word(const Fault& fault);
 // The kinds of scope that are read at all.
 inline std::span<const Scope> scopes_read(const Scenario& scenario) {
   return std::span(kScopes).first(scenario.load.scopes ? kScopes.size() : 1);
 }
+// Whether sites and regions steer themselves, from the start or after a `raise-level`.
+bool has_own_scopes(const Scenario& scenario);
 // Whether a site starts with enough servers to be believed.
 inline bool gives_time(const Scenario& scenario, SiteIndex site) {
   return scenario.sites[site].servers > 0 && !scenario.sites[site].only_votes;

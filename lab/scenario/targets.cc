@@ -101,8 +101,10 @@ std::optional<Nodes> choose(const Target& target, const Situation& situation, St
     default:
       break;
   }
-  const auto holder =
-      target.kind == Kind::anchor ? stage.anchor(target.site.value_or(0)) : stage.steerer();
+  const SiteIndex site = target.site.value_or(0);
+  const auto holder = target.kind == Kind::anchor         ? stage.anchor(site)
+                      : target.kind == Kind::site_steerer ? stage.site_steerer(site)
+                                                          : stage.steerer();
   if (!holder || !situation.nodes[*holder].running()) return std::nullopt;
   if (target.kind == Kind::steerer_site)
     return whole_site(situation, situation.nodes[*holder].site);
@@ -208,6 +210,7 @@ std::optional<Target> parse_target(std::string_view text, const Scenario& scenar
   const size_t split = text.find_first_of("@:") + 1;  // 0 if there is neither
   const std::string_view head = text.substr(0, split);
   const std::string_view rest = text.substr(split);
+  if (head == "steerer@") return at_site({.kind = Kind::site_steerer}, rest, scenario);
   if (head == "anchor@") return at_site({.kind = Kind::anchor}, rest, scenario);
   if (head == "liar@") return at_site({.kind = Kind::liar}, rest, scenario);
   if (head == "others@") return at_site({.kind = Kind::others}, rest, scenario);
@@ -228,6 +231,8 @@ std::string to_text(const Target& target, const Scenario& scenario) {
       return "steerer";
     case Kind::steerer_site:
       return "steerer-site";
+    case Kind::site_steerer:
+      return "steerer@" + site;
     case Kind::anchor:
       return "anchor@" + site;
     case Kind::liar:

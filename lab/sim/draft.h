@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "protocol/cluster/roster.h"
@@ -90,6 +91,7 @@ std::string draw_voters(uint64_t seed, const Shape& shape, const Ordeal& ordeal)
 // Adds one to the ordeal, and returns when it is over. Only the `last` may leave servers down.
 double draw_accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last);
 double draw_mishap(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins);
+double draw_cut_off(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins);
 
 // A [[fault]] table. With `lasts` below 0 it is never undone.
 std::string fault_text(double at, double lasts, std::string_view action, const std::string& keys);
@@ -105,7 +107,7 @@ class Incident {
   }
   // Adds them to the ordeal, and returns when they are over.
   double conclude(double length) {
-    ordeal_.faults.push_back(text_);
+    if (!text_.empty()) ordeal_.faults.push_back(std::exchange(text_, {}));
     return begins_ + length;
   }
 

@@ -33,6 +33,9 @@ class Leeway {
   void on_strike(size_t number, const Strike& strike);
   void on_settings(const Settings& settings);  // of the newest frame
   void on_new_era();                           // which owes the old one no width
+  // From kOwnScopesLevel on, a site or region has eras and waits of its own.
+  void on_new_era(SiteIndex site, Scope scope);
+  void on_wait(SiteIndex site, Scope scope);
   // At 0, and then every few milliseconds. `waiting`: `status` names a command, or counts down.
   void advance(RunTime now, bool waiting);
 
@@ -51,9 +54,12 @@ class Leeway {
   // How many of its servers a host must hear.
   int needed(SiteIndex site) const { return has(unmasked_, scenario_->sites[site].name) ? 1 : 2; }
   bool quiet() const { return strikes_.empty() && !waits(); }
+  bool own_scopes() const { return own_scopes_; }
   bool state_lost() const { return trouble_.state_lost; }
   // Whether a fault of the last 3 s slowed packets, dropped some, or left a site one server.
   bool half_broken() const;
+  // Whether no such fault lies within that site or region, which a cut may yet part from the rest.
+  bool whole(SiteIndex home, Scope scope) const;
   // The known defect `half-broken-site`: a path that drops only some packets can stall frames, or
   // let too few through. This is the drift over such faults, less what has faded since.
   Duration starved() const { return starved_; }
@@ -76,6 +82,11 @@ class Leeway {
     std::vector<bool> hit;  // for each node, by the strikes that count on this ground
     Reach reach{{}, {}, {}};
   };
+  struct OwnScope {
+    bool forgot = false;  // in this trouble, it went unsteered while servers stopped or changed
+    bool waits = false;
+    RunTime waited_at = -kEndOfTime;
+  };
   struct Census {
     int members = 0;
     int sound = 0, sound_hosts = 0;  // that no fault has hit for 3 s
@@ -83,14 +94,21 @@ class Leeway {
 
   const View& view(Ground ground) const { return views_.at(static_cast<size_t>(ground)); }
   View& view(Ground ground) { return views_.at(static_cast<size_t>(ground)); }
-  static Scope voters(Scope scope, Ground ground) {
-    return ground == Ground::own_voters ? scope : Scope::cluster;
+  bool steers_itself(Scope scope) const { return own_scopes_ && scope != Scope::cluster; }
+  Scope voters(Scope scope, Ground ground) const {
+    return own_scopes_ || ground == Ground::own_voters ? scope : Scope::cluster;
   }
   const std::vector<NodeSituation>& nodes() const { return situations_.back().first.nodes; }
   bool waits() const { return now_ < waited_at_ + kGrace; }
+  bool waits(SiteIndex site, Scope scope) const {
+    if (!steers_itself(scope)) return waits();
+    // One that has lost its own state may need the cluster's time, or its seats.
+    const OwnScope& own = own_[site][scope];
+    return own.waits || (own.forgot && waits());
+  }
   bool gives_time(SiteIndex site) const { return census_[site].members >= needed(site); }
   bool serves(SiteIndex site, Scope scope, Ground ground) const {
-    return !waits() && reach(ground).steered(site, voters(scope, ground));
+    return !waits(site, scope) && reach(ground).steered(site, voters(scope, ground));
   }
   bool due() const;
   bool partly_broken() const;
@@ -99,6 +117,8 @@ class Leeway {
   void forget_the_past();
   void note_hits();
   void survey();
+  void follow_votes(std::vector<Reach::Server>& members, const std::vector<Reach::Site>& sites);
+  Duration tie_cost(SiteIndex at, Ground ground) const;
   void mark(Strike& strike);
   void note_outage();
   void note_steps_beside_cuts();
@@ -107,6 +127,10 @@ class Leeway {
   const Scenario* scenario_;
   Duration offset_;
   Duration trip_;
+  bool own_scopes_;
+  std::vector<PerScope<OwnScope>> own_;      // by site
+  std::map<NodeId, PerScope<bool>> unsure_;  // as in Reach::Server
+  std::vector<Reach::Layout> layouts_;       // since the last quiet moment
   std::array<View, kGrounds.size()> views_;
   std::vector<Census> census_;  // by site
   std::vector<std::string> unmasked_;
@@ -129,6 +153,7 @@ class Leeway {
     std::map<size_t, Duration> steps;   // that nobody could test, by strike
     std::map<size_t, Duration> unseen;  // steps and freezes beside a cut, which may hide them
     double apart = 0;                   // ppm by which survivors of a lost majority part
+    bool old_disks = false;             // some may have missed saves
     bool only_restarts = true;          // of processes, on machines that kept running
     bool vouched = false;               // a `--down-for` reaches back to the first of those
   } trouble_;

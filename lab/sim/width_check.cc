@@ -86,7 +86,12 @@ std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground gro
   const bool never_told = !read.span && read.scope != Scope::cluster &&
                           (ground == Ground::own_voters ? leeway_->state_lost() : !served_at_home);
   if (!keeps(read, as_if_down) && !never_told) return std::nullopt;
-  if (ground == Ground::own_voters) return KnownWidth::cut_off_scope;
+  if (ground == Ground::own_voters)
+    return leeway_->own_scopes() ? std::nullopt : std::optional(KnownWidth::cut_off_scope);
+  // A scope that steers itself owes nothing to what is broken outside it.
+  if (leeway_->own_scopes() && leeway_->whole(home, read.scope) && !half_broken_at_[read.scope] &&
+      !leeway_->pair_disputed())
+    return std::nullopt;
   // Pins that a half-broken site has widened are slow to narrow after it has mended.
   std::optional<RunTime>& last = half_broken_at_[read.scope];
   const bool goes_on = last && *last + kLately > read.began;

@@ -20,7 +20,7 @@ groups:
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: No server steers, so every span widens until reads are refused.
+          summary: No server steers the cluster, so its time widens until reads are refused.
       # A former steerer that is cut off may still say that it steers, but it waits.
       - alert: SpanclockClusterSplit
         expr: >
@@ -93,6 +93,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No server gives time in the scope of {{ $labels.kind }} {{ $labels.scope }}."
+      - alert: SpanclockScopeUnsteered
+        expr: max by (cluster_id, kind, scope) (spanclock_server_scope_steered) == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "No server steers {{ $labels.kind }} {{ $labels.scope }}; `spanclock status` says why."
       - alert: SpanclockVmClockUnused
         expr: spanclock_server_vmclock_unused == 1 or spanclock_host_vmclock_unused == 1
         for: 10m

@@ -370,6 +370,12 @@ tests:
         values: 0x4 1x10
       - series: 'spanclock_server_hosts_table_full{cluster_id="c"}'
         values: 0x4 1x10
+      - series: 'spanclock_server_scope_steered{cluster_id="c", server="s1", kind="site", scope="east"}'
+        values: 0x20
+      - series: 'spanclock_server_scope_steered{cluster_id="c", server="s4", kind="site", scope="west"}'
+        values: 0x20
+      - series: 'spanclock_server_scope_steered{cluster_id="c", server="s5", kind="site", scope="west"}'
+        values: 1x20
       - series: 'spanclock_server_scope_serving{cluster_id="c", server="s1", kind="site", scope="east"}'
         values: 0x15
       - series: 'spanclock_server_scope_serving{cluster_id="c", server="s2", kind="site", scope="east"}'
@@ -384,6 +390,7 @@ tests:
           - {labels: '{alertname="SpanclockHostsDoubtful"}', value: 1}
           - {labels: '{alertname="SpanclockHostTableFull"}', value: 1}
           - {labels: '{alertname="SpanclockScopeHasNoTime"}', value: 1}
+          - {labels: '{alertname="SpanclockScopeUnsteered"}', value: 1}
           - {labels: '{alertname="SpanclockVmClockUnused"}', value: 1}
   - name: UTC is missed only where it has references
     interval: 1m

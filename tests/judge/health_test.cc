@@ -42,6 +42,16 @@ class Hosts : public testing::Test {
   Situation situation;
 };
 
+TEST_F(Hosts, AScopeThatSteersItselfNeedsItsOwnMajorityAndNoOther) {
+  stop({0, 1, 3, 4});
+  EXPECT_EQ(bound(Scope::region), "abcd");
+  scenario.settings.feature_level = kOwnScopesLevel;
+  EXPECT_EQ(bound(Scope::region), "");
+  EXPECT_EQ(bound(Scope::site), "cd");  // the outsider of b may be one of those
+  cut("c", "abd");
+  EXPECT_EQ(bound(Scope::site), "cd");
+}
+
 TEST_F(Hosts, LosingAMinorityUnbindsNobody) {
   stop({0, 7});
   situation.nodes[3].frozen = true;

@@ -41,6 +41,7 @@ class Rehearsal : public Stage, public Audience {
   }
   std::optional<NodeId> steerer() override { return in_office; }
   std::optional<NodeId> anchor(SiteIndex site) override { return site + 1; }
+  std::optional<NodeId> site_steerer(SiteIndex site) override { return site; }
   void kill(NodeId node) override { note("kill", node, "now"); }
   void start(NodeId node, DiskFate disk, bool reboot) override {
     note(reboot ? "reboot" : "start", node, static_cast<int>(disk));

@@ -6,6 +6,8 @@
 #include "programs/cli/status_text.h"
 #include "programs/cli/supervisor.h"
 #include "tools/admin/client.h"
+#include "tools/admin/scopes.h"
+#include "tools/admin/text.h"
 
 namespace sc::cli {
 namespace {
@@ -50,6 +52,7 @@ class Launch {
       or_stop(sync_folder(cluster_.layout().folder()));
     }
     if (word == Word::hosts_gone) await([&] { return time_restarted(); });
+    await([&] { return scopes_steered(word); });
     for (const LocalNode& host : cluster_.hosts()) hosts_.push_back(start(host));
     await([&] { return serving(); });
     await([&] { return reading(); });
@@ -126,6 +129,22 @@ class Launch {
     if (dated.error().kind != AdminError::Kind::refused) return tl::unexpected(dated.error().text);
     const bool offered = view_.roster.settings.feature_level >= kDatedErasLevel;
     return achieved(Recover{offered ? Word::hosts_gone_no_backups : Word::hosts_gone});
+  }
+
+  Result<> scopes_steered(Word word) {
+    if (word != Word::hosts_gone) return {};
+    TRY(steering());
+    for (const OwnScope& scope : own_scopes(view_)) {
+      if (scope.steered && !scope.steering.tied) continue;
+      // A word that leaves a wait shows that the wall clock went back.
+      const auto& wait = scope.steering.wait;
+      const bool dated = !scope.steering.word_pending || !wait || wait->left < 2s;
+      if (!dated || !scope.steering.word_pending)
+        TRY(achieved(word_for(
+            scope, dated ? Word::hosts_gone_walls_right : Word::hosts_gone_no_backups, 0ns)));
+      return fail("the scope of {} has no time yet{}", scope.title(), waits_text(view_));
+    }
+    return {};
   }
 
   Result<> achieved(const Goal& goal) {

@@ -7,6 +7,7 @@
 #include "programs/cli/advice.h"
 #include "programs/cli/fields.h"
 #include "programs/cli/status_text.h"
+#include "tools/admin/text.h"
 
 namespace sc::cli {
 namespace {

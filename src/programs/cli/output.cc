@@ -59,15 +59,4 @@ std::string table_text(const std::vector<Row>& rows) {
   return text;
 }
 
-std::string shell_word(std::string_view text) {
-  const auto plain = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 ||
-           std::string_view("/._-:,=+@").find(static_cast<char>(letter)) != std::string_view::npos;
-  };
-  if (!text.empty() && std::ranges::all_of(text, plain)) return std::string(text);
-  std::string word = "'";
-  for (const char letter : text) word += letter == '\'' ? R"('\'')" : std::string(1, letter);
-  return word + '\'';
-}
-
 }  // namespace sc::cli

@@ -65,7 +65,4 @@ using Row = std::vector<std::string>;
 // In aligned columns.
 std::string table_text(const std::vector<Row>& rows);
 
-// As one word of a shell command.
-std::string shell_word(std::string_view text);
-
 }  // namespace sc::cli

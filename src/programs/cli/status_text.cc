@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "programs/cli/output.h"
+#include "tools/admin/scopes.h"
 #include "tools/admin/text.h"
 #include "tools/admin/utc.h"
 #include "tools/admin/verdicts.h"
@@ -20,6 +21,11 @@ std::string summary_text(const ClusterView& view) {
       {"servers", fmt::format("{} of {} answer; a majority is {}", view.statuses.size(),
                               view.roster.members.size(), view.majority())},
       {"drift bound", fmt::format("{:.0f} ppm", view.drift_bound_ppm())}};
+  if (const auto cut = scopes_in_a_cut(view)) {
+    rows.push_back({"still steered", fmt::format("{}", fmt::join(cut->steered, ", "))});
+    rows.push_back({"widening", fmt::format("{}", fmt::join(cut->widening, ", "))});
+    rows.push_back({"on hold", "changes of members and settings"});
+  }
   auto pairs = measured_pairs(view);
   std::erase_if(pairs, [](const SitePair& pair) { return pair.floor_is_beaten(); });
   if (!pairs.empty()) rows.push_back({"geography", limit_text(pairs.front())});
@@ -60,12 +66,25 @@ std::string sites_text(const ClusterView& view) {
   return table.text();
 }
 
+std::string steerers_text(const ClusterView& view) {
+  std::vector<Row> rows{{"SCOPE", "KIND", "STEERER", "ERA", "STATE"}};
+  for (const OwnScope& scope : own_scopes(view)) {
+    std::string state = scope.steered ? "steered" : "NO FRAMES";
+    if (scope.steering.changing) state += ", changing voters";
+    rows.push_back({scope.summary.name, name_of(scope.summary.kind),
+                    scope.steerer != nullptr ? scope.steerer->name : "-",
+                    scope.steering.era != 0 ? std::to_string(scope.steering.era) : "-",
+                    scope.in_reach ? state : "UNREACHABLE"});
+  }
+  return rows.size() == 1 ? "" : '\n' + table_text(rows);
+}
+
 std::string scopes_text(const ClusterView& view) {
   WidthTable table("SCOPE", "KIND");
   for (const ScopeSummary& scope : summarize_scopes(view)) {
     table.add(scope.name, name_of(scope.kind), scope);
   }
-  return table.text();
+  return table.text() + steerers_text(view);
 }
 
 std::string hosts_text(const ClusterView& view, const Census& census) {

@@ -26,6 +26,12 @@ LogEntry log_entry_for(Event::Kind kind) {
       return {"frame_proposed"};
     case Event::Kind::frame_committed:
       return {"frame_committed"};
+    case Event::Kind::scope_probed:
+      return {"scope_probed"};
+    case Event::Kind::scope_claimed:
+      return {"scope_claimed"};
+    case Event::Kind::scope_committed:
+      return {"scope_committed"};
     case Event::Kind::alarm:
       return {"alarm", Level::error};
     case Event::Kind::notice:
@@ -47,13 +53,15 @@ std::string sentence_of(const Event& event) {
 
 // With the machine's own clocks, whatever the server runs on.
 std::string json_line(const std::string& server, const Event& event) {
-  const nlohmann::ordered_json object{{"raw_ns", system_clock(CLOCK_MONOTONIC_RAW).count()},
-                                      {"monotonic_ns", system_clock(CLOCK_MONOTONIC).count()},
-                                      {"server", server},
-                                      {"kind", log_entry_for(event.kind).name},
-                                      {"epoch", event.epoch},
-                                      {"sequence", event.sequence},
-                                      {"text", event.text}};
+  nlohmann::ordered_json object{{"raw_ns", system_clock(CLOCK_MONOTONIC_RAW).count()},
+                                {"monotonic_ns", system_clock(CLOCK_MONOTONIC).count()},
+                                {"server", server},
+                                {"kind", log_entry_for(event.kind).name},
+                                {"epoch", event.epoch},
+                                {"sequence", event.sequence},
+                                {"text", event.text}};
+  if (event.scope.id != 0)
+    object[event.scope.scope == Scope::site ? "site_id" : "region_id"] = event.scope.id;
   return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
 }
 

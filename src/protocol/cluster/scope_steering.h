@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "protocol/cluster/scope_table.h"
-#include "protocol/cluster/status.h"
+#include "protocol/cluster/wait.h"
 
 namespace sc {
 
@@ -21,15 +21,21 @@ struct ScopeSteering {
   bool steered = false;  // frames are being committed
 
   // The rest is set only by the steerer.
-  uint64_t ticket = 0;  // for a word. It changes whenever a voter joins or leaves
+  uint64_t ticket = 0;  // for a word. It changes with each, and whenever a voter joins or leaves
   std::vector<ServerId> silent;
   std::optional<Wait> wait;
   bool word_pending = false;
-  std::string refusal;  // why the last word that was taken came to nothing
+  std::string refusal;             // why the last word that was taken came to nothing
+  uint64_t ticket_spent = 0;       // by that word
+  bool changing = false;           // the old voters have yet to hand over
+  bool lacks_old_voters = false;   // and too few of them answer
+  bool lacks_sure_voters = false;  // a majority answers, but too few of those count
+  bool tied = false;      // it came back by ties alone, so that a new era could be narrow at once
+  Duration creditable{};  // as in ServerStatus
 
   void fields(auto& visit) {
     visit(key, generation, steerer, era, sure, steered, ticket, silent, wait, word_pending, refusal,
-          later());
+          ticket_spent, changing, lacks_old_voters, lacks_sure_voters, tied, creditable, later());
   }
 };
 

@@ -10,20 +10,10 @@
 #include "common/time/span.h"
 #include "common/wire/keys.h"
 #include "protocol/cluster/fitness.h"
-#include "protocol/cluster/scope_table.h"
+#include "protocol/cluster/scope_steering.h"
 #include "protocol/utc/status.h"
 
 namespace sc {
-
-// Why a server can't go on.
-struct Wait {
-  std::string why;
-  std::string remedy;  // what the operator can do
-  Duration so_far{};
-  std::optional<Duration> left;  // if it ends by itself at a known time
-
-  void fields(auto& visit) { visit(why, remedy, so_far, left); }
-};
 
 // The parts of a server's half-width. They add up to it.
 struct WidthParts {
@@ -100,13 +90,14 @@ struct ServerStatus {
   // Members that answer its small datagrams, but not the largest; only in answer to a probe.
   std::vector<ServerId> drops_large_to;
   std::vector<ServerFitness> verdicts;  // from the steerer only
+  std::vector<ScopeSteering> steering;  // of the scopes that it votes in
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
           distances, retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets,
           version, feature_level, keys,
           later(utc, history, old_key_read_ago, unheard, slowest_poll, lead, creditable,
-                drops_large_to, verdicts));
+                drops_large_to, verdicts, steering));
   }
 };
 
@@ -118,14 +109,15 @@ struct Event {
     frame_committed,  // likewise
     notice,           // worth a line in the log
     alarm,            // an assumption was proved wrong
+    scope_probed,     // the steerer of `scope` asks for the reports of its next frame
+    scope_claimed,    // it has made that frame
+    scope_committed,  // and the voters have accepted it
   };
   Kind kind = Kind::notice;
   Epoch epoch = 0;
   uint64_t sequence = 0;
   std::string text;
-  // Whose steerer or frame it is. A site's or a region's `epoch` only tells one server's terms
-  // apart.
-  ScopeKey scope;
+  ScopeKey scope;  // of the last three kinds
 };
 
 }  // namespace sc

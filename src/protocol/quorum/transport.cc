@@ -215,7 +215,9 @@ bool Transport::may_have_040() const {
 
 const Member* Transport::listed(ServerId server) const {
   const Seat* seat = store_->membership() ? store_->membership()->find(server) : nullptr;
-  return seat != nullptr ? &seat->member : nullptr;
+  if (seat != nullptr) return &seat->member;
+  return store_->membership() ? store_->membership()->configuration().scopes.find_former(server)
+                              : nullptr;
 }
 
 const Member* Transport::find(ServerId server) const {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/vectors.h"
+#include "tools/admin/scopes.h"
 #include "tools/admin/utc.h"
 #include "tools/admin/verdicts.h"
 
@@ -70,6 +71,19 @@ Json scope_json(const ClusterView& view, const ScopeSummary& scope) {
   Json json{{"name", scope.name}, {"kind", name_of(scope.kind)}, {"sites", scope.sites}};
   json.update(serving_json(scope, view.era()));
   return json;
+}
+
+Json scopes_json(const ClusterView& view) {
+  if (view.roster.settings.feature_level < kOwnScopesLevel)
+    return mapped(summarize_scopes(view), std::bind_front(scope_json, std::cref(view)));
+  return mapped(own_scopes(view), [&](const OwnScope& scope) {
+    Json json = scope_json(view, scope.summary);
+    json["steerer"] = name_or_null(scope.steerer);
+    json["steered"] = scope.steered;
+    json["era"] = scope.steering.era != 0 ? Json(scope.steering.era) : Json();
+    json["changing_voters"] = scope.steering.changing;
+    return json;
+  });
 }
 
 Json pair_json(const SitePair& pair) {
@@ -147,7 +161,7 @@ Json status_json(const ClusterView& view) {
           {"waits", mapped(summarize_waits(view), wait_json)},
           {"warnings", summarize_warnings(view)},
           {"sites", mapped(summarize_sites(view), std::bind_front(site_json, std::cref(view)))},
-          {"scopes", mapped(summarize_scopes(view), std::bind_front(scope_json, std::cref(view)))},
+          {"scopes", scopes_json(view)},
           {"utc", utc_json(view)},
           {"links", mapped(measured_pairs(view), pair_json)},
           {"members", mapped(view.roster.members,

@@ -13,6 +13,9 @@ namespace sc {
 // reverse the direction of text are spelt \xNN.
 std::string printable(std::string_view text);
 
+// As one word of a shell command.
+std::string shell_word(std::string_view text);
+
 // Three digits or so, with a unit: "41.2 µs", "4.08 ms", "17 min".
 std::string duration_text(Duration duration);
 

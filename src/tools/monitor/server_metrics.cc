@@ -96,9 +96,14 @@ void add_scopes(Exposition& out, const ServerSnapshot& snapshot) {
   struct Own {
     Exposition::Labels labels;
     std::optional<ScopeStatus> time;
+    ScopeSteering steering;
   };
   const auto own = [&](Scope scope, std::string_view name) {
-    return Own{{{"kind", name_of(scope)}, {"scope", name}}, time_in(snapshot.status, scope)};
+    const auto& all = snapshot.status.steering;
+    const auto steering = std::ranges::find(all, ScopeKey{scope, id_of(name)}, &ScopeSteering::key);
+    return Own{{{"kind", name_of(scope)}, {"scope", name}},
+               time_in(snapshot.status, scope),
+               steering != all.end() ? *steering : ScopeSteering{}};
   };
   std::vector<Own> scopes{own(Scope::site, snapshot.self.site)};
   const auto& roster = snapshot.roster;
@@ -107,14 +112,23 @@ void add_scopes(Exposition& out, const ServerSnapshot& snapshot) {
     scopes.push_back(own(Scope::region, region->name));
   }
   out.begin_gauge("scope_serving", "1 while it has time to give in its site's or region's scope.");
-  for (const auto& [labels, time] : scopes) out.sample(labels, flag(time.has_value()));
+  for (const auto& [labels, time, steering] : scopes) out.sample(labels, flag(time.has_value()));
+  if (roster && roster->settings.feature_level >= kOwnScopesLevel) {
+    out.begin_gauge("scope_steered", "1 while that scope's own steerer commits frames.");
+    for (const Own& scope : scopes) out.sample(scope.labels, flag(scope.steering.steered));
+    out.begin_gauge("scope_steerer", "1 while this server steers that scope.");
+    for (const Own& scope : scopes) out.sample(scope.labels, flag(scope.steering.ticket != 0));
+    out.begin_gauge("scope_era", "The newest era of that scope on its disk, or 0.");
+    for (const Own& scope : scopes)
+      out.sample(scope.labels, static_cast<double>(scope.steering.era));
+  }
   if (snapshot.status.scopes.empty()) return;
   out.begin_gauge("scope_half_width_seconds", "Half the width of its span in that scope.");
-  for (const auto& [labels, time] : scopes) {
+  for (const auto& [labels, time, steering] : scopes) {
     if (time) out.sample(labels, in_seconds(time->span.half_width()));
   }
   out.begin_gauge("scope_half_width_part_seconds", "The parts that add up to that half-width.");
-  for (const auto& [labels, time] : scopes) {
+  for (const auto& [labels, time, steering] : scopes) {
     if (time) out.sample(named_parts(time->parts), labels);
   }
 }

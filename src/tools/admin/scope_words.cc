@@ -1,0 +1,78 @@
+#include "tools/admin/scope_words.h"
+
+#include <set>
+
+namespace sc {
+
+ScopeWords::ScopeWords(const ScopeWord& word) : named_(true), open_{{word.key, {word}}} {}
+
+ScopeWords::ScopeWords(Word word, Duration down_for, const ClusterView& view) {
+  if (view.roster.settings.feature_level < kOwnScopesLevel) return;
+  if (!ends_old_spans(word) && down_for == 0ns) return;
+  for (const Member& member : view.roster.members) {
+    const auto beside = [&](const Member& other) {
+      return other.site == member.site && view.answered(other.id());
+    };
+    if (std::cmp_less(std::ranges::count_if(view.roster.members, beside),
+                      view.roster.sources_needed(member.site_id())))
+      continue;
+    for (const Scope kind : {Scope::region, Scope::site}) {
+      const ScopeKey key{kind, view.roster.settings.scopes_of(member.site_id())[kind]};
+      if (key.id == 0) continue;
+      open_[key].word = ends_old_spans(word) ? ScopeWord{.key = key, .word = word}
+                                             : ScopeWord{.key = key, .down_for = down_for};
+    }
+  }
+}
+
+void ScopeWords::on_status(const ServerStatus& status) {
+  for (const ScopeSteering& scope : status.steering) {
+    const auto errand = open_.find(scope.key);
+    if (errand != open_.end() && follow(status.id, scope, errand->second)) open_.erase(errand);
+  }
+}
+
+bool ScopeWords::follow(ServerId server, const ScopeSteering& scope, Errand& errand) {
+  ScopeWord& word = errand.word;
+  if (scope.ticket == 0) {
+    if (errand.steerer == server) errand.steerer = 0;
+    return false;
+  }
+  if (word.ticket != 0 && scope.ticket_spent == word.ticket) {
+    if (named_) refusal_ = scope.refusal;
+    // An era may have minutes to wait for the wall clocks, which `status` counts down.
+    const bool later = !word.down_for && scope.wait && scope.wait->left.value_or(1h) > 2s;
+    return !scope.word_pending || later;
+  }
+  if (errand.era != 0 && scope.era > errand.era) return true;
+  if (named_ && scope.ticket != word.ticket) {
+    refusal_ = "the scope's steerer or voters have changed meanwhile; see `spanclock status`";
+    return true;
+  }
+  const bool needless = word.down_for ? scope.creditable == 0ns : !scope.tied;
+  if (!named_ && scope.steered && needless) return true;
+  word.ticket = scope.ticket;
+  errand.steerer = server;
+  errand.era = scope.era;
+  return false;
+}
+
+std::multimap<ServerId, std::optional<ScopeWord>> ScopeWords::due(const ClusterView& view) const {
+  std::multimap<ServerId, std::optional<ScopeWord>> asks;
+  std::set<ServerId> candidates;
+  for (const auto& [key, errand] : open_) {
+    if (errand.steerer != 0) {
+      asks.emplace(errand.steerer, errand.word);
+      continue;
+    }
+    for (const Member& member : view.roster.members) {
+      if (view.roster.settings.scopes_of(member.site_id())[key.scope] == key.id)
+        candidates.insert(member.id());
+    }
+  }
+  for (const ServerId server : candidates) asks.emplace(server, std::nullopt);
+  std::erase_if(asks, [&](const auto& ask) { return !view.answered(ask.first); });
+  return asks;
+}
+
+}  // namespace sc

@@ -1,0 +1,176 @@
+#include "protocol/server/registrar.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "common/base/vectors.h"
+#include "protocol/cluster/scope_changes.h"
+
+namespace sc {
+namespace {
+
+using testing::UnorderedElementsAreArray;
+
+auto servers(const std::vector<std::string>& names) {
+  return UnorderedElementsAreArray(mapped(names, id_of));
+}
+
+// Sites a and b form the region r. The first letter of a server's name is its site.
+class Registering : public testing::Test {
+ protected:
+  Registering() {
+    roster.settings.regions = {{"r", {"a", "b"}}};
+    set_members({"a1", "a2", "a3", "b1", "b2", "c1", "c2", "c3", "d1"});
+    set_time(ClusterTime{400'000h});
+  }
+
+  void set_members(const std::vector<std::string>& names) {
+    roster.members =
+        mapped(names, [](const auto& name) { return Member{name, name.substr(0, 1)}; });
+  }
+  void set_time(ClusterTime now) {
+    frame.horizon = now + 1s;
+    frame.timelines = {{Scope::cluster, kClusterScope}};
+    for (const ServerId anchor : {1, 2})
+      frame.timelines.front().rows.push_back({.anchor = anchor, .pin = {now, now + 1ms}});
+  }
+  // Whether the table changed.
+  bool revise(const std::vector<ScopeReport>& reports = {}) {
+    ScopeFacts facts{&roster, &frame, resumed_in};
+    for (const ScopeReport& report : reports) facts.reports[report.key] = report;
+    const auto next = revised(table, facts, {epoch, ++sequence});
+    table = next.value_or(table);
+    return next.has_value();
+  }
+  static ScopeKey key(std::string_view name) {
+    return {name == "r" ? Scope::region : Scope::site, id_of(name)};
+  }
+  ScopeEntry entry(std::string_view name) const {
+    const ScopeEntry* found = table.find(key(name));
+    return found != nullptr ? *found : ScopeEntry{};
+  }
+  ScopeReport report(std::string_view name, uint64_t term = 1) const {
+    return {.key = key(name),
+            .generation = entry(name).electorate.generation,
+            .handed_over = true,
+            .term = term};
+  }
+
+  Roster roster;
+  Frame frame{.era = Settings{}.era(10), .scope_offset = 3ms};
+  ScopeTable table;
+  Epoch epoch = 10;
+  Epoch resumed_in = 10;
+  uint64_t sequence = 0;
+};
+
+TEST_F(Registering, AnEvenSiteGetsAnOutsiderFromItsRegionAndOneThatOnlyVotesHasNoScope) {
+  ASSERT_TRUE(revise());
+  EXPECT_THAT(entry("a").electorate.all(), servers({"a1", "a2", "a3"}));
+  EXPECT_THAT(entry("r").electorate.all(), servers({"a1", "a2", "a3", "b1", "b2"}));
+  EXPECT_EQ(roster.find(entry("b").electorate.voters.outsider)->site, "a");
+  EXPECT_EQ(table.find(key("d")), nullptr);
+  EXPECT_FALSE(revise());
+}
+
+TEST_F(Registering, TheOldVotersStayUntilTheLatestGenerationHasHandedOver) {
+  revise();
+  set_members({"a1", "a2", "a4"});
+  revise();
+  const ScopeReport late = report("a");
+  set_members({"a4", "a5", "a6"});
+  revise();
+  ScopeReport unfinished = report("a");
+  unfinished.handed_over = false;
+  revise({late});
+  revise({unfinished});
+  const Electorate joint = entry("a").electorate;
+  EXPECT_THAT(joint.old.all(), servers({"a1", "a2", "a3"}));
+  revise({report("a")});
+  EXPECT_THAT(entry("a").electorate.all(), servers({"a4", "a5", "a6"}));
+  EXPECT_GT(entry("a").electorate.generation, joint.generation);
+}
+
+TEST_F(Registering, VotersThatAreGivenUpLeaveTheRestToHandOver) {
+  revise();
+  set_members({"b1", "b2"});
+  revise();
+  give_up_voters(table, {id_of("a1"), id_of("a2"), id_of("a3")}, {epoch + 1, 1});
+  EXPECT_THAT(entry("r").electorate.old.all(), servers({"b1", "b2"}));
+  EXPECT_EQ(entry("r").electorate.generation.epoch, epoch + 1);
+  EXPECT_TRUE(entry("a").electorate.ended());
+}
+
+TEST_F(Registering, AScopeIsBornOnlyOnce) {
+  revise();
+  EXPECT_FALSE(entry("a").birth);
+  revise({report("a", 7)});
+  revise({report("a", 8)});
+  EXPECT_EQ(entry("a").birth.value().term, 7);
+  ScopeReport steered = report("a");
+  steered.floor = {frame.era, frame.horizon};
+  revise({steered});
+  revise({report("a", 9)});  // from empty disks
+  EXPECT_FALSE(entry("a").birth);
+  EXPECT_EQ(entry("a").floor, steered.floor);
+}
+
+TEST_F(Registering, DisksThatMayHaveMissedABirthGiveNoOtherInThatEra) {
+  revise();
+  epoch = resumed_in = 20;
+  revise({report("a")});
+  EXPECT_FALSE(entry("a").birth);
+  roster.members.push_back({"d2", "d"});
+  revise();
+  revise({report("d")});
+  EXPECT_TRUE(entry("d").birth);
+  frame.era.id = 20;
+  revise({report("a")});
+  EXPECT_TRUE(entry("a").birth);
+}
+
+TEST_F(Registering, NoFirstFrameIsFreeWhileTheClustersPinsOfAScopeMayBeRead) {
+  const auto regions = std::exchange(roster.settings.regions, {});
+  table.inherits = true;
+  revise();
+  roster.settings.regions = regions;
+  revise();
+  revise({report("a"), report("r")});
+  for (const char* name : {"a", "r"}) {
+    EXPECT_EQ(entry(name).birth.value().term, 0);
+    EXPECT_EQ(entry(name).birth.value().half_width, frame.scope_offset);
+  }
+}
+
+TEST_F(Registering, ANameIsFreeOnlyOnceNoSpanOfItsLastScopeCanBeRead) {
+  revise();
+  const auto regions = std::exchange(roster.settings.regions, {});
+  revise();
+  ScopeReport last = report("r");
+  last.floor = {frame.era, frame.horizon - 1min};  // it lags the cluster
+  revise({last});
+  const ClusterTime free = beyond_reads(frame.era, frame.horizon);
+  set_time(free - 1s);
+  revise();
+  EXPECT_EQ(entry("r").floor, last.floor);
+  EXPECT_TRUE(entry("r").electorate.ended());
+  set_time(free);
+  revise();
+  roster.settings.regions = regions;
+  revise();
+  last.generation = entry("r").electorate.generation;
+  revise({last});
+  EXPECT_TRUE(entry("r").birth);
+}
+
+TEST_F(Registering, ARegisterThatHasGoneBackOvertakesItsVoters) {
+  revise();
+  ScopeReport ahead = report("a");
+  ahead.generation = {15, 1};
+  epoch = resumed_in = 20;
+  revise({ahead});
+  EXPECT_GT(entry("a").electorate.generation, ahead.generation);
+}
+
+}  // namespace
+}  // namespace sc
