@@ -11,7 +11,8 @@ declare -A packages=(
   [lint]="git clang-format-19 clang-tidy-22 libclang-rt-22-dev shellcheck flake8 mypy
           golang-go rustfmt"
   [java]="openjdk-17-jdk-headless"
-  [package]="dpkg-dev file postgresql-server-dev-15"
+  [package]="dpkg-dev file postgresql-server-dev-15 cargo python3-dev python3-pip python3-setuptools
+             python3-wheel"
   [ledger]="postgresql-15 postgresql-server-dev-15 python3-psycopg"
   [ci]="ccache clang-19 llvm-19 libclang-rt-19-dev spin python3-z3 systemd chromium lintian
         bubblewrap iproute2 openssl nftables strace python3-numpy python3-yaml"

@@ -1,5 +1,4 @@
-// Package spanclock reads time intervals that prove which event came first. It needs cgo and
-// libspanclock.
+// Package spanclock reads time intervals that prove which event came first. It needs cgo.
 //
 //	clock, err := spanclock.Open("")
 //	ids := clock.NewSequence()
@@ -8,7 +7,7 @@
 package spanclock
 
 /*
-#cgo LDFLAGS: -lspanclock
+#cgo LDFLAGS: -L${SRCDIR} -lspanclock
 #include <spanclock/spanclock.h>
 #include <stdlib.h>
 

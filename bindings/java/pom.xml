@@ -7,7 +7,6 @@
   <name>Spanclock</name>
   <description>
     Time intervals that prove which event came first, from a Spanclock cluster.
-    It needs libspanclock_jni.so on the library path.
   </description>
   <licenses>
     <license>

@@ -1,4 +1,28 @@
-from setuptools import Extension, setup
+"""Links the library that is installed. If there is none, builds one into the extension."""
 
-native = Extension("spanclock._native", ["native.c"], libraries=["spanclock"], py_limited_api=True)
-setup(ext_modules=[native], options={"bdist_wheel": {"py_limited_api": "cp39"}})
+import os
+import subprocess
+from pathlib import Path
+
+from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
+
+REPOSITORY = Path(__file__).resolve().parent.parent.parent
+
+
+class Build(build_ext):
+    def build_extension(self, ext: Extension) -> None:
+        folder = Path(self.build_temp).resolve()
+        folder.mkdir(parents=True, exist_ok=True)
+        probe = [*self.compiler.linker_so, "-lspanclock", "-o", folder / "probe"]
+        if subprocess.run(probe, stderr=subprocess.DEVNULL).returncode != 0:
+            subprocess.run([REPOSITORY / "packaging/build_library", folder], check=True)
+            ext.include_dirs.append(os.fspath(REPOSITORY / "include"))
+            ext.library_dirs.append(os.fspath(folder / "whole"))
+        super().build_extension(ext)
+
+
+native = Extension("spanclock._native", ["native.c"], libraries=["spanclock"], py_limited_api=True,
+                   extra_link_args=["-Wl,--exclude-libs,ALL,--gc-sections,-z,nodelete"])
+setup(ext_modules=[native], cmdclass={"build_ext": Build},
+      options={"bdist_wheel": {"py_limited_api": "cp39"}})

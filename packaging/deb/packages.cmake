@@ -18,7 +18,7 @@ function(debian_package name description)
   configure_file(${here}/deb/changelog.in ${folder}/changelog @ONLY)
   configure_file(${here}/deb/copyright ${folder}/copyright COPYONLY)
   execute_process(COMMAND gzip -9nfk changelog WORKING_DIRECTORY ${folder} COMMAND_ERROR_IS_FATAL ANY)
-  install(FILES ${folder}/changelog.gz ${folder}/copyright CHANGELOG.md
+  install(FILES ${folder}/changelog.gz ${folder}/copyright CHANGELOG.md NOTICE
           DESTINATION share/doc/${name} COMPONENT deb-${name} EXCLUDE_FROM_ALL)
 
   set(overrides "")
@@ -65,7 +65,6 @@ debian_package(spanclock-host
   COMPONENTS host DAEMONS spanclock-agent spanclock-metrics
   SECTION net DEPENDS "${system}" CONFLICTS spanclock REPLACES spanclock)
 if(TARGET spanclock_jni)
-  set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS_PRIVATE_DIRS ${PROJECT_BINARY_DIR}/lib)
   debian_package(spanclock-java "This package holds the Java library and its native part."
     COMPONENTS java SECTION java DEPENDS "${host}" SUGGESTS java17-runtime-headless)
 endif()

@@ -1,1 +1,1 @@
-spanclock_part(wire spanclock_time sodium)
+spanclock_part(wire spanclock_time -l:libsodium.a)

@@ -22,3 +22,31 @@ target_link_options(spanclock PRIVATE
   LINKER:--version-script=${exports},--gc-sections,--as-needed,-z,nodelete)
 set_target_properties(spanclock PROPERTIES
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${exports})
+
+if(SPANCLOCK_SANITIZE)
+  return()
+endif()
+
+# So that it needs only libc. That is named before libm, since both have ldexp.
+target_link_options(spanclock PRIVATE -static-libstdc++ -static-libgcc)
+target_link_libraries(spanclock PRIVATE -Wl,--push-state,--no-as-needed,-lc,--pop-state)
+
+# whole/libspanclock.a is the same as one object, which the languages' packages carry. Only the
+# C API is visible in it, so it can't clash with a program's own libstdc++ or libsodium.
+add_executable(spanclock_whole $<TARGET_OBJECTS:spanclock_reader>)
+target_link_libraries(spanclock_whole PRIVATE ${uses})
+target_link_options(spanclock_whole PRIVATE -r)
+set_target_properties(spanclock_whole PROPERTIES
+  OUTPUT_NAME parts.o RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/whole)
+add_custom_command(TARGET spanclock_whole POST_BUILD VERBATIM
+  BYPRODUCTS ${PROJECT_BINARY_DIR}/whole/libspanclock.a
+  WORKING_DIRECTORY ${PROJECT_BINARY_DIR}/whole
+  COMMAND ${CMAKE_CXX_COMPILER} -r -Wl,--force-group-allocation parts.o -lstdc++ -lgcc_eh -lgcc
+          -o spanclock.o
+  COMMAND ${CMAKE_OBJCOPY} --wildcard --weaken-symbol=_Z* spanclock.o  # unique ones can't be hidden
+  COMMAND ${CMAKE_OBJCOPY} --strip-debug --wildcard --keep-global-symbol=spanclock_* spanclock.o
+  COMMAND ${CMAKE_AR} rcs libspanclock.a spanclock.o)
+add_library(spanclock_carried INTERFACE)
+add_dependencies(spanclock_carried spanclock_whole)
+target_link_libraries(spanclock_carried INTERFACE ${PROJECT_BINARY_DIR}/whole/libspanclock.a)
+target_include_directories(spanclock_carried INTERFACE ${PROJECT_SOURCE_DIR}/include)

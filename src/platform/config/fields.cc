@@ -40,8 +40,8 @@ std::optional<Place> read_place(const Table& entry, const std::string& site) {
   const auto radius = entry.integer("radius_m", 0, 1'000'000);
   if (!latitude && !longitude && !radius) return std::nullopt;
   entry.require({"latitude", "longitude"});
-  place.latitude = static_cast<int32_t>(std::lround(latitude.value_or(0) * 1e6));
-  place.longitude = static_cast<int32_t>(std::lround(longitude.value_or(0) * 1e6));
+  place.latitude = static_cast<int32_t>(std::rint(latitude.value_or(0) * 1e6));
+  place.longitude = static_cast<int32_t>(std::rint(longitude.value_or(0) * 1e6));
   place.radius_m = radius.value_or(place.radius_m);
   return place;
 }

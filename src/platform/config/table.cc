@@ -180,7 +180,7 @@ std::optional<Duration> Table::duration(std::string_view key, Duration unit, dou
                                         double most) const {
   const auto value = number(key, least, most);
   if (!value) return std::nullopt;
-  return Duration{std::llround(*value * static_cast<double>(unit.count()))};
+  return std::chrono::round<Duration>(*value * unit);
 }
 
 std::optional<std::string> Table::text(std::string_view key) const {

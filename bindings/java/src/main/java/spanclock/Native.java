@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 /** The calls of spanclock.h. Each long that is no time is an address, and each int result an error. */
 final class Native {
   static {
-    System.loadLibrary("spanclock_jni");
+    Loader.load();
   }
 
   private Native() {}
