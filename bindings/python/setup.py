@@ -10,7 +10,7 @@ from setuptools.command.build_ext import build_ext
 REPOSITORY = Path(__file__).resolve().parent.parent.parent
 
 
-class Build(build_ext):
+class Build(build_ext):  # type: ignore[misc]
     def build_extension(self, ext: Extension) -> None:
         folder = Path(self.build_temp).resolve()
         folder.mkdir(parents=True, exist_ok=True)
