@@ -83,12 +83,6 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   return true;
 }
 
-Result<> Scopes::on_word(const ScopeWord& word) {
-  ScopeSteerer* steerer = steerer_of(word.key);
-  if (steerer == nullptr) return fail("another server steers the scope now; run the command again");
-  return steerer->on_word(word);
-}
-
 // To the rules, this is a restart on a disk that has lost its generation.
 void Scopes::leave_history() {
   strayed_ = true;

@@ -28,7 +28,9 @@ class Scopes {
   void on_answer(ServerId from, ScopeKey key, const auto& answer) {
     if (ScopeSteerer* steerer = steerer_of(key)) steerer->on_answer(from, answer, now_);
   }
-  Result<> on_word(const ScopeWord& word);
+  void on_word(const ScopeWord& word) {
+    if (ScopeSteerer* steerer = steerer_of(word.key)) steerer->on_word(word);
+  }
   // The register that the generations came from was a stray's.
   void leave_history();
   // After each event. Returns what the cluster's steerer should hear.
