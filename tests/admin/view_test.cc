@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "tools/admin/expected.h"
+
 namespace sc {
 namespace {
 
@@ -37,6 +39,26 @@ TEST(View, ASiteIsAsWideAsItsWidestServer) {
   EXPECT_EQ(east.parts.hop, 2ms);
   EXPECT_EQ(east.anchors.at(0)->name, "e1");
   EXPECT_THAT(summarize_warnings(view), ElementsAre(HasSubstr("site east is wider")));
+}
+
+TEST(View, EachScopeIsHeldToItsOwnExpectedWidth) {
+  ClusterView view = two_sites();
+  view.statuses[id_of("e2")].span = Span{}.padded(50ms);
+  EXPECT_TRUE(is_too_wide(view));
+  view.roster.settings.expected_widths = {{"cluster", 60ms}};
+  EXPECT_FALSE(is_too_wide(view));
+  EXPECT_THAT(summarize_warnings(view), testing::IsEmpty());
+  view.statuses[id_of("e2")].scopes.front().span = Span{}.padded(6ms);
+  EXPECT_TRUE(is_too_wide(view));
+  EXPECT_THAT(summarize_warnings(view),
+              ElementsAre(HasSubstr("the scope of site east is wider than the expected 5 ms")));
+}
+
+TEST(View, NamesAPathThatDropsLargePackets) {
+  ClusterView view = two_sites();
+  view.statuses[id_of("e2")].drops_large_to = {id_of("w1")};
+  EXPECT_THAT(summarize_warnings(view),
+              ElementsAre(HasSubstr("large packets are dropped from e2 to w1;")));
 }
 
 TEST(View, NamesSilentServersAndWhatTheirSiteStillGives) {

@@ -182,6 +182,23 @@ TEST_F(Init, WarnsOfAGeographyThatCannotMeetThePromise) {
                     "can't meet 5 ms"));
 }
 
+TEST_F(Init, ProposesTheHalfWidthToExpectOfEachScope) {
+  Words flags{"--round-trip", "a,b,40", "--round-trip", "a,c,200", "--region", "west,a,b"};
+  EXPECT_THAT(init("aaabbbccc", flags).err, AllOf(HasSubstr("--expected-half-width cluster,63`"),
+                                                  HasSubstr("--expected-half-width west,13`")));
+  flags.insert(flags.end(),
+               {"--expected-half-width", "cluster,63", "--expected-half-width", "west,13"});
+  EXPECT_EQ(init("aaabbbccc", flags).err, "");
+  EXPECT_TRUE(ended(init("aaa", {"--expected-half-width", "east,9"}), 2, "which is no scope"));
+  EXPECT_TRUE(ended(init("aaa", {"--expected-half-width", "site,0"}), 2, "use 1 to 250 ms"));
+}
+
+TEST_F(Init, GivesAdministratorsTheAddressesForOtherSitesToo) {
+  ASSERT_TRUE(ended(init("aa", {"--server", "s3,a,127.0.0.3,127.0.1.3"}), 0));
+  EXPECT_THAT(must(load_admin_config(Layout(folder / "1").admin_config())).seeds,
+              testing::IsSupersetOf({"127.0.0.3:7340", "127.0.1.3:7340"}));
+}
+
 TEST_F(Init, RefusesWhatIsImpossibleAndWritesNothing) {
   EXPECT_TRUE(ended(init(""), 2, "--server"));
   EXPECT_TRUE(ended(init("a", {"--server", "s1,a,127.0.0.9"}), 2, "two servers are named"));

@@ -26,6 +26,7 @@ TEST(Regions, AreSetChangedAndEndedWithNoRestart) {
   EXPECT_EQ(shown().at("regions").size(), 1);
 
   ASSERT_TRUE(ended(set({"--region", "east,a", "--region", "west,b,c"}), 0));
+  ASSERT_TRUE(ended(set({"--expected-half-width", "east,20"}), 0, "east: 20"));
   ASSERT_TRUE(ended(set({"--no-region", "east"}), 0));
   EXPECT_EQ(shown().at("regions"), R"([{"name": "west", "sites": ["b", "c"]}])"_json);
 }

@@ -79,6 +79,14 @@ TEST_F(Table, AHostIsTakenToWidenFromItsLastCard) {
   EXPECT_THAT(troubles(host, 10s), IsEmpty());
 }
 
+TEST_F(Table, AHostIsHeldToTheHalfWidthThatIsExpectedOfIt) {
+  Sighting host = sighting("h", keys, 59ms);
+  host.drift_ppm = 350;
+  host.card.expected = 60ms;
+  EXPECT_THAT(troubles(host, card_period(59ms, 350, 60ms) + 1s), IsEmpty());
+  EXPECT_THAT(troubles(host, 3s), ElementsAre("wide"));
+}
+
 TEST_F(Table, ARepeatedOrOvertakenCardChangesNothing) {
   for (const bool undated : {false, true}) {
     table = {1, "1.10.0", keys};

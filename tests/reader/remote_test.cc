@@ -1,6 +1,9 @@
 // Remote reads over real sockets, against servers whose cluster time is known.
 
+#include <sys/wait.h>
+
 #include <mutex>
+#include <set>
 
 #include "fixture.h"
 #include "platform/config/key_files.h"
@@ -37,6 +40,11 @@ class Remote : public testing::Test {
     must(write_keys(folder / "host.keys", host_keys_of(keys, 1), Sync::none));
   }
 
+  size_t ports_seen() {
+    const std::lock_guard lock(mutex_);
+    return ports_.size();
+  }
+
   const ServerKeys first_keys = generate_keys();
   TempFolder folder;
   std::string config = folder / "agent.toml";
@@ -57,6 +65,7 @@ class Remote : public testing::Test {
   }
 
   void reply(size_t server, const Received& request) {
+    ports_.insert(request.from.port);
     const ClusterTime now = true_time();
     const Instant instant{1, LocalTime{now.time_since_epoch()}};
     const Member& self = roster_->members[server];
@@ -79,6 +88,7 @@ class Remote : public testing::Test {
   std::shared_ptr<Roster> roster_ = std::make_shared<Roster>(Roster{.version = 1});
   ReceiveBuffer buffer_{8};
   std::mutex mutex_;
+  std::set<uint16_t> ports_;
   Responder responder_{generate_keys()};
   std::jthread thread_;
 };
@@ -101,6 +111,35 @@ TEST_F(Remote, ManyThreadsShareAHandle) {
     thread = std::jthread([&] {
       for (int i = 0; i < 20; ++i) expect_truth(remote);
     });
+}
+
+TEST_F(Remote, ReadsKeepTheirPortButAForkedChildTakesAnother) {
+  const spanclk::RemoteClock remote(config);
+  for (int i = 0; i < 20; ++i) expect_truth(remote);
+  EXPECT_EQ(ports_seen(), 1);
+  const pid_t child = fork();
+  if (child == 0) {
+    remote.now(kPatience);
+    _exit(0);
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  expect_truth(remote);
+  EXPECT_EQ(ports_seen(), 2);
+}
+
+TEST_F(Remote, ItLeavesADescriptorAloneThatTheProgramHasReused) {
+  int lowest_free = 0;
+  {
+    const spanclk::RemoteClock remote(config);
+    lowest_free = Fd(dup(STDERR_FILENO)).get();
+    expect_truth(remote);
+    ASSERT_EQ(dup2(STDERR_FILENO, lowest_free), lowest_free);
+    expect_truth(remote);
+    EXPECT_EQ(ports_seen(), 2);
+  }
+  EXPECT_EQ(close(lowest_free), 0);
 }
 
 TEST_F(Remote, EveryReadOfAHandleKnowsTheServersThatAnEarlierOneFound) {

@@ -64,6 +64,15 @@ void read_floor(const Table& entry, Description& description) {
   description.roster.settings.floors.push_back({between->front(), between->back(), *floor});
 }
 
+void read_expected_widths(const Table& table, Settings& settings) {
+  std::vector<std::string> scopes{"cluster", "site"};
+  for (const Region& region : settings.regions) scopes.push_back(region.name);
+  for (const std::string& scope : scopes) {
+    if (const auto half_width = table.duration(scope, 1ms, 1, 250))
+      settings.expected_widths.push_back({scope, *half_width});
+  }
+}
+
 }  // namespace
 
 Settings read_settings(const Table& table, const std::vector<std::string>& sites) {
@@ -87,6 +96,7 @@ Settings read_settings(const Table& table, const std::vector<std::string>& sites
   settings.anchors_per_site =
       table.integer("anchors_per_site", kFewestAnchorsPerSite, kMostAnchorsPerSite)
           .value_or(settings.anchors_per_site);
+  settings.floors_hold_on_all_paths = table.flag("floors_hold_on_all_paths").value_or(false);
   settings.feature_level = table.integer("feature_level", kDatedErasLevel, kFeatureLevel)
                                .value_or(settings.feature_level);
   return settings;
@@ -131,6 +141,7 @@ Result<Description> load_description(const Path& file) {
   settings.places = std::move(roster.settings.places);
   settings.floors = std::move(roster.settings.floors);
   settings.regions = read_regions(top, description.sites);
+  read_expected_widths(table.table("expected_half_width_ms"), settings);
   settings.utc_references = table.texts("utc_references").value_or(settings.utc_references);
   settings.unmasked_sites = table.texts("unmasked_sites").value_or(settings.unmasked_sites);
   check_sites(table, "unmasked_sites", settings.unmasked_sites, description.sites);

@@ -82,6 +82,10 @@ Result<> write_admin(const Layout& layout, const ServerKeys& keys,
                      const std::vector<Member>& members, const HostNames& names, Sync sync) {
   AdminConfig config{.keys = layout.admin_keys()};
   for (const Member& member : members) config.seeds.push_back(names.text(member, member.address));
+  for (const Member& member : members) {
+    if (member.wan_address != member.address)
+      config.seeds.push_back(names.text(member, member.wan_address));
+  }
   TRY(write_keys(config.keys, admin_keys_of(keys), sync));
   return write_config(layout.admin_config(), config, sync);
 }

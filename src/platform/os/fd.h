@@ -24,6 +24,8 @@ class Fd {
   ~Fd();
 
   int get() const { return fd_; }
+  // Forgets it without closing it.
+  void abandon() { fd_ = -1; }
   explicit operator bool() const { return fd_ >= 0; }
 
  private:

@@ -20,6 +20,10 @@ class SeedList {
   std::vector<Address> addresses() const;
   // Does nothing if there are no names, or a look-up is running.
   void look_up();
+  // Call it often, with a steady clock. A node that is `lost` looks up all names at first, and then
+  // one at a time, ever more rarely: a whole fleet may be lost at once. A name that has moved has
+  // all looked up again.
+  void look_up_while(bool lost, Duration now);
   // Takes in a look-up that has ended. True if there was one.
   bool collect();
 
@@ -31,9 +35,14 @@ class SeedList {
   };
   using Found = std::vector<Result<std::vector<Address>>>;
 
+  void look_up(size_t first, size_t count);
+
   std::vector<Address> numbers_;
   std::vector<Name> names_;
   Background<Found> look_up_;
+  size_t first_ = 0;  // of the names in the latest look-up
+  std::optional<Duration> lost_at_;
+  Duration next_look_up_{};
 };
 
 }  // namespace sc

@@ -72,6 +72,7 @@ class UdpSocket {
   // Poll it for POLLIN. POLLERR means that a transmit stamp waits: take them all, or spin.
   int fd() const { return fd_.get(); }
   const Address& local() const { return local_; }  // with the port that was picked
+  void abandon() { fd_.abandon(); }
 
   // Moves to another port that the kernel picks, unless `open` was given one. A NAT or a firewall
   // whose entry for the old port has gone bad then starts afresh. Replies on their way are lost.

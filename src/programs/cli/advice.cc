@@ -8,6 +8,7 @@
 #include "common/base/vectors.h"
 #include "programs/cli/output.h"
 #include "programs/cli/status_text.h"
+#include "tools/admin/expected.h"
 #include "tools/admin/text.h"
 
 namespace sc::cli {
@@ -44,6 +45,45 @@ std::vector<std::string> even_half(const std::map<std::string, size_t>& counts, 
 std::string_view why_unfavoured(const Roster& roster, SiteId site) {
   if (roster.gives_time(site)) return "is not among anchor_sites";
   return roster.members_in(site) == 0 ? "has no server" : "gives no time";
+}
+
+// `pairs` are those within the scope.
+void warn_of_geography(const Roster& roster, const std::vector<SitePair>& pairs,
+                       const ExpectedWidth& expected, std::vector<std::string>& warnings) {
+  Duration widest{};
+  const auto judge = [&](Duration least, const std::string& why) {
+    if (least + kHeadroom <= expected.half_width) return;
+    widest = std::max(widest, least);
+    warnings.push_back(
+        fmt::format("the geography can't meet {} ms{}: {}", in_ms(expected.half_width),
+                    expected.scope == "cluster" ? "" : " in " + expected.scope, why));
+  };
+  // A site that gives no time asks the nearest. One that isn't favoured must fit all that are.
+  std::map<std::string, Duration> alone;
+  for (const SitePair& pair : pairs) {
+    const int a = rank_of(roster, pair.site_a);
+    const int b = rank_of(roster, pair.site_b);
+    if (a != b) {
+      const Duration whole = 2 * pair.least_half_width();
+      Duration& least = alone.try_emplace(a > b ? pair.site_b : pair.site_a, whole).first->second;
+      least = std::min(a, b) == 0 ? std::min(least, whole) : std::max(least, whole);
+    } else {
+      judge(pair.least_half_width(),
+            limit_text(pair) + (pair.floor > 0ns ? "" : "; coordinates would narrow that"));
+    }
+  }
+  for (const auto& [site, least] : alone) {
+    judge(least, fmt::format("site {} {}, which leaves it {} at best", site,
+                             why_unfavoured(roster, id_of(site)), duration_text(least)));
+  }
+  if (widest == 0ns) return;
+  // A quarter more allows for routes that change.
+  const auto proposed =
+      std::chrono::ceil<std::chrono::milliseconds>(widest + widest / 4 + kHeadroom);
+  warnings.push_back(fmt::format(
+      "to count that as healthy, run `spanclock settings set --expected-half-width {}`",
+      shell_word(fmt::format("{},{}", expected.scope,
+                             in_ms(std::min<Duration>(proposed, roster.settings.refuse))))));
 }
 
 }  // namespace
@@ -141,26 +181,16 @@ std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair>
 
 std::vector<std::string> geography_warnings(const Roster& roster,
                                             const std::vector<SitePair>& pairs) {
+  const Settings& settings = roster.settings;
   std::vector<std::string> warnings;
-  // A site that gives no time asks the nearest. One that isn't favoured must fit all that are.
-  std::map<std::string, Duration> alone;
-  for (const SitePair& pair : pairs) {
-    const int a = rank_of(roster, pair.site_a);
-    const int b = rank_of(roster, pair.site_b);
-    if (a != b) {
-      const Duration whole = 2 * pair.least_half_width();
-      Duration& least = alone.try_emplace(a > b ? pair.site_b : pair.site_a, whole).first->second;
-      least = std::min(a, b) == 0 ? std::min(least, whole) : std::max(least, whole);
-    } else if (pair.least_half_width() + kHeadroom > kPromisedHalfWidth) {
-      warnings.push_back(fmt::format("the geography can't meet 5 ms: {}{}", limit_text(pair),
-                                     pair.floor > 0ns ? "" : "; coordinates would narrow that"));
-    }
-  }
-  for (const auto& [site, least] : alone) {
-    if (least + kHeadroom <= kPromisedHalfWidth) continue;
-    warnings.push_back(
-        fmt::format("the geography can't meet 5 ms: site {} {}, which leaves it {} at best", site,
-                    why_unfavoured(roster, id_of(site)), duration_text(least)));
+  warn_of_geography(roster, pairs, {"cluster", settings.expected_in(0).cluster()}, warnings);
+  for (const Region& region : settings.regions) {
+    std::vector<SitePair> inside = pairs;
+    std::erase_if(inside, [&](const SitePair& pair) {
+      return !has(region.sites, pair.site_a) || !has(region.sites, pair.site_b);
+    });
+    const Duration expected = settings.expected_in(id_of(region.sites.front()))[Scope::region];
+    warn_of_geography(roster, inside, {region.name, expected}, warnings);
   }
   return warnings;
 }

@@ -22,6 +22,7 @@ void warn_of_new_sources(const Roster& before, const Roster& after);
 // floor. The most limiting comes first.
 std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair> known);
 
+// For each scope whose expected half-width can't be met: why, and what to expect instead.
 std::vector<std::string> geography_warnings(const Roster& roster,
                                             const std::vector<SitePair>& pairs);
 

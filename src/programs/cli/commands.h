@@ -122,12 +122,14 @@ struct SettingsFlags {
   std::vector<std::string> no_unmasked_sites;
   std::vector<std::string> utc_references;
   bool no_utc = false;
-  std::vector<std::string> regions;     // NAME,SITE[,SITE...]
-  std::vector<std::string> no_regions;  // NAME
-  std::vector<std::string> places;      // SITE,LATITUDE,LONGITUDE[,RADIUS_M]
-  std::vector<std::string> floors;      // SITE,SITE,MS
-  std::vector<std::string> no_places;   // SITE
-  std::vector<std::string> no_floors;   // SITE,SITE
+  std::vector<std::string> regions;          // NAME,SITE[,SITE...]
+  std::vector<std::string> no_regions;       // NAME
+  std::vector<std::string> places;           // SITE,LATITUDE,LONGITUDE[,RADIUS_M]
+  std::vector<std::string> floors;           // SITE,SITE,MS
+  std::vector<std::string> no_places;        // SITE
+  std::vector<std::string> no_floors;        // SITE,SITE
+  std::vector<std::string> expected_widths;  // SCOPE,MS
+  std::optional<bool> floors_hold_on_all_paths;
 
   bool operator==(const SettingsFlags&) const = default;
 };

@@ -65,6 +65,11 @@ DeclaredFloor parse_no_floor(const std::string& text) {
   return {fields.text(0), fields.text(1)};
 }
 
+ExpectedWidth parse_expected_width(const std::string& text) {
+  const Fields fields("--expected-half-width", text, "SCOPE,MS", 2, 2);
+  return {fields.text(0), fields.milliseconds(1, 250)};
+}
+
 Region parse_region(const std::string& text) {
   const Fields fields("--region", text,
                       fmt::format("NAME,SITE[,SITE...], with up to {} sites", kMostSites), 2,
@@ -160,6 +165,7 @@ SettingsEdit parse_settings(const SettingsFlags& flags) {
   const auto places = mapped(flags.places, parse_place);
   const auto regions = mapped(flags.regions, parse_region);
   const auto floors = mapped(flags.floors, parse_floor);
+  const auto expected_widths = mapped(flags.expected_widths, parse_expected_width);
   const auto no_floors = mapped(flags.no_floors, parse_no_floor);
 
   SettingsEdit edit{.sites = flags.anchor_sites};
@@ -179,6 +185,9 @@ SettingsEdit parse_settings(const SettingsFlags& flags) {
     replace_in(settings.places, &Place::site, flags.no_places, places);
     replace_in(settings.floors, link_of, mapped(no_floors, link_of), floors);
     replace_in(settings.regions, &Region::name, flags.no_regions, regions);
+    replace_in(settings.expected_widths, &ExpectedWidth::scope, flags.no_regions, expected_widths);
+    settings.floors_hold_on_all_paths =
+        flags.floors_hold_on_all_paths.value_or(settings.floors_hold_on_all_paths);
     edit_list(settings.host_sites, flags.no_host_sites, flags.host_sites);
     edit_list(settings.unmasked_sites, flags.no_unmasked_sites, flags.unmasked_sites);
     if (flags.no_utc || !flags.utc_references.empty())

@@ -8,14 +8,11 @@
 #include "programs/cli/advice.h"
 #include "programs/cli/fields.h"
 #include "programs/cli/session.h"
+#include "tools/admin/expected.h"
 #include "tools/admin/text.h"
 
 namespace sc::cli {
 namespace {
-
-std::string in_ms(Duration duration) {
-  return fmt::format("{}", std::chrono::duration<double, std::milli>(duration).count());
-}
 
 void show(const Settings& settings, bool json) {
   if (json) {
@@ -49,6 +46,9 @@ void show(const Settings& settings, bool json) {
   for (const auto& [a, b, floor] : settings.floors) {
     rows.push_back({"floor", fmt::format("{} to {}: {}", a, b, duration_text(floor))});
   }
+  if (settings.floors_hold_on_all_paths) rows.push_back({"floors_hold_on_all_paths", "true"});
+  for (const auto& [scope, half_width] : settings.expected_widths)
+    rows.push_back({"expected_half_width_ms", fmt::format("{}: {}", scope, in_ms(half_width))});
   print(table_text(rows));
 }
 

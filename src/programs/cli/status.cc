@@ -5,28 +5,40 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "programs/cli/advice.h"
 #include "programs/cli/session.h"
 #include "programs/cli/status_text.h"
 #include "tools/admin/cuts.h"
+#include "tools/admin/expected.h"
 #include "tools/admin/text.h"
 
 namespace sc::cli {
 namespace {
 
 bool healthy(const ClusterView& view) {
-  const auto well = [](const Serving& sum) {
-    return sum.serving == sum.servers && sum.half_width < kPromisedHalfWidth;
-  };
+  const auto well = [](const Serving& sum) { return sum.serving == sum.servers; };
   const auto site_well = [&](const SiteSummary& site) { return site.votes_only || well(site); };
   return view.steerer() != nullptr && view.silent().empty() && summarize_waits(view).empty() &&
          bridges_in(view).empty() && std::ranges::all_of(summarize_sites(view), site_well) &&
-         std::ranges::all_of(summarize_scopes(view), well);
+         std::ranges::all_of(summarize_scopes(view), well) && !is_too_wide(view);
 }
 
 bool healthy(const Census& census) {
   return census.complete() && census.missed_by.empty() &&
          std::ranges::none_of(census.hosts,
                               [](const HostRecord& host) { return host.verdict.troubles.acute(); });
+}
+
+void show(const ClusterView& view, const Census& census, bool as_json) {
+  Json json = status_json(view, census);
+  std::string text = status_text(view, census);
+  if (is_too_wide(view)) {
+    for (const std::string& warning : geography_warnings(view.roster, measured_pairs(view))) {
+      json["warnings"].push_back(warning);
+      text += fmt::format("warning: {}\n", warning);
+    }
+  }
+  print_either(as_json, json, text);
 }
 
 ExitCode look_and_show(Session& session, const StatusOptions& options, const char* prelude = "") {
@@ -40,7 +52,7 @@ ExitCode look_and_show(Session& session, const StatusOptions& options, const cha
     complain(error);
     return view ? ExitCode::failed : exit_code_of(view.error());
   }
-  print_either(json, status_json(*view, *census), status_text(*view, *census));
+  show(*view, *census, json);
   const bool well = healthy(*view) && (options.servers_only || healthy(*census));
   return options.check && !well ? ExitCode::unhealthy : ExitCode::ok;
 }

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kHeardFor = 2s;
 constexpr Duration kBetweenProbes = 50ms;
 constexpr uint64_t kLargeRound = kRoundOfACall + 1;
+// So that a link which loses half of all packets isn't taken for a narrow one.
+constexpr int kLargeCopies = 4;
 
 Packed large_challenge() {
   AddressChallenge challenge{kLargeRound, Bytes(1)};
@@ -22,14 +24,15 @@ void Probes::probe() {
   const LocalTime now = context_->now;
   if (now < probe_at_) return;
   probe_at_ = now + kBetweenProbes;
-  listens_until_ = now + kHeardFor;
+  const bool repeats = now < std::exchange(listens_until_, now + kHeardFor);
   const auto call = [&](Times& answered, const Packed& challenge) {
     std::erase_if(answered, [&](const auto& entry) { return now - entry.second >= kHeardFor; });
     for (const ServerId server : members_without(answered, now - kHeardFor / 2))
       context_->transport.send(server, challenge);
   };
   call(heard_, Packed(AddressChallenge{kRoundOfACall}));
-  call(answered_large_, large_challenge());
+  const Packed large = large_challenge();
+  for (int copies = repeats ? kLargeCopies : 1; copies > 0; --copies) call(answered_large_, large);
 }
 
 void Probes::hear(const ReceivedMessage& received) {

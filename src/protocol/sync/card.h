@@ -17,11 +17,12 @@ namespace sc {
 // A host sends its card to each server that it asks, at least once in this long.
 inline constexpr Duration kCardPeriod = 4s;
 
-// Servers take a host to widen from its last card on. So one that is near the promised half-width
+// Servers take a host to widen from its last card on. So one that is near its `limit`
 // sends the next when half of its room is used up.
-inline Duration card_period(Duration half_width, double drift_ppm) {
-  if (half_width >= kPromisedHalfWidth) return kCardPeriod;
-  const auto room = (kPromisedHalfWidth - half_width) * 1e6 / std::max(drift_ppm, 1.0);
+inline Duration card_period(Duration half_width, double drift_ppm,
+                            Duration limit = kPromisedHalfWidth) {
+  if (half_width >= limit) return kCardPeriod;
+  const auto room = (limit - half_width) * 1e6 / std::max(drift_ppm, 1.0);
   return std::clamp<Duration>(std::chrono::floor<Duration>(room / 2), kCardPeriod / 16,
                               kCardPeriod);
 }
@@ -34,20 +35,24 @@ struct HostCard {
   uint32_t newest_key = 0;  // the highest generation that it accepts
   uint32_t poll_ms = 0;     // between its rounds
   bool syncing = false;     // and has a span in each of its scopes
-  bool wide = false;        // not under the promised half-width
+  bool wide = false;        // not under the expected half-width, in some scope
   bool doubtful = false;    // its clocks have lately jumped
   uint16_t run = 0;         // drawn at each start of the agent, and never 0
   uint32_t serial = 0;      // rises with each card of a run, from 1
   // In its widest scope. Absent if reads are refused.
   std::optional<Duration> half_width;
   ServerId missed = 0;  // one that doesn't answer it, if that leaves it none to spare
+  Duration expected{};  // the most of its scopes' expected half-widths; 0: kPromisedHalfWidth
 
   static constexpr size_t kLongestVersion = 15;
+
+  // What `half_width` should stay under.
+  Duration limit() const { return expected > 0ns ? expected : kPromisedHalfWidth; }
 
   bool operator==(const HostCard&) const = default;
   void fields(auto& visit) {
     visit(id, name, site, version, newest_key, poll_ms, syncing, wide, doubtful,
-          later(run, serial, half_width, missed));
+          later(run, serial, half_width, missed, expected));
   }
   bool valid() const {
     return name.size() <= kLongestName && site.size() <= kLongestName &&

@@ -37,6 +37,7 @@ CensusTarget census_target(const ClusterView& view, const AdminClient& client, D
   target.socket = client.socket();
   target.round_trip = view.round_trip;
   std::erase_if(target.servers, [&](const Member& member) { return !view.answered(member.id()); });
+  for (const Member& member : target.servers) target.sites.insert(member.site);
   return target;
 }
 
@@ -45,7 +46,7 @@ std::optional<Duration> half_width_of(const HostRecord& host, const ClusterView&
   const Troubles& troubles = host.verdict.troubles;
   const bool aged =
       troubles.has(Trouble::silent) ||
-      (troubles.has(Trouble::wide) && last < kPromisedHalfWidth && !host.last.card.wide);
+      (troubles.has(Trouble::wide) && last < host.last.card.limit() && !host.last.card.wide);
   if (!last || !aged) return last;
   return *last + std::chrono::ceil<Duration>(host.verdict.age * (view.drift_bound_ppm() / 1e6));
 }

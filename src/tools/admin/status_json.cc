@@ -133,6 +133,9 @@ Json parts_json(const NamedParts& parts) {
 }
 
 Json settings_json(const Settings& settings) {
+  Json expected = Json::object();
+  for (const auto& [scope, half_width] : settings.expected_widths)
+    expected[scope] = half_width.count();
   return {{"oscillator_ppm", settings.oscillator_ppm},
           {"slew_ppm", settings.slew_ppm},
           {"refuse_ns", settings.refuse.count()},
@@ -147,6 +150,8 @@ Json settings_json(const Settings& settings) {
           {"utc_references", settings.utc_references},
           {"regions", mapped(settings.regions, region_json)},
           {"places", mapped(settings.places, place_json)},
+          {"expected_half_width_ns", expected},
+          {"floors_hold_on_all_paths", settings.floors_hold_on_all_paths},
           {"floors", mapped(settings.floors, floor_json)}};
 }
 

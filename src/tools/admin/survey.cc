@@ -12,7 +12,8 @@ namespace sc {
 namespace {
 
 // How long after the last new answer a silent member counts as unreachable. "No steerer" is the
-// graver verdict, so it waits longer, and outlasts an ordinary takeover. So does "a link is cut".
+// graver verdict, so it waits longer, and outlasts an ordinary takeover. So do "a link is cut"
+// and "a site is lost", which a few lost packets must not bring about.
 constexpr Duration kPatience = 250ms;
 constexpr Duration kPatienceWithoutSteerer = 900ms;
 constexpr Duration kFurthestSite = 1s;  // a longer round trip was measured in a stall
@@ -28,6 +29,13 @@ auto rank_of(const ServerStatus& status) {
 
 bool is_at(const Member& member, const Address& address) {
   return member.address == address || member.wan_address == address;
+}
+
+bool all_sites_answer(const ClusterView& view) {
+  std::map<std::string_view, bool> answers;
+  for (const Member& member : view.roster.members)
+    answers[member.site] |= view.answered(member.id());
+  return std::ranges::all_of(std::views::values(answers), std::identity{});
 }
 
 bool is_probing(const ServerStatus& status) {
@@ -362,7 +370,9 @@ bool Survey::complete() const {
 
 bool Survey::finished(LocalTime now) const {
   const Duration patience =
-      view_.steerer() != nullptr && links_are_sound(view_) ? kPatience : kPatienceWithoutSteerer;
+      view_.steerer() != nullptr && links_are_sound(view_) && all_sites_answer(view_)
+          ? kPatience
+          : kPatienceWithoutSteerer;
   return complete() || (roster_current() && now - last_news_ >= std::max(patience, longest_wait()));
 }
 

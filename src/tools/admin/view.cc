@@ -8,6 +8,7 @@
 #include "common/base/vectors.h"
 #include "protocol/quorum/word.h"
 #include "tools/admin/cuts.h"
+#include "tools/admin/expected.h"
 #include "tools/admin/text.h"
 #include "tools/admin/utc.h"
 
@@ -39,11 +40,11 @@ ScopeSummary summarize_scope(const ClusterView& view, Scope kind, const Region& 
   return summary;
 }
 
-void add_site_warnings(const SiteSummary& site, const Era& era,
+void add_site_warnings(const SiteSummary& site, const Era& era, Duration expected,
                        std::vector<std::string>& warnings) {
-  if (site.half_width >= kPromisedHalfWidth) {
-    warnings.push_back(fmt::format("site {} is wider than the promised 5 ms: {}", site.name,
-                                   cause_text(named_parts(site.parts), era)));
+  if (site.half_width >= expected) {
+    warnings.push_back(fmt::format("site {} is wider than the expected {} ms: {}", site.name,
+                                   in_ms(expected), cause_text(named_parts(site.parts), era)));
   } else if (const std::string left = recovery_text(site.parts, era); !left.empty()) {
     warnings.push_back(fmt::format("in site {}, {}", site.name, left));
   }
@@ -70,13 +71,17 @@ void add_scope_warnings(const ClusterView& view, std::vector<std::string>& warni
       cluster.half_width = std::max(cluster.half_width, site.half_width);
     }
     const std::string name = fmt::format("the scope of {} {}", name_of(scope.kind), scope.name);
+    const PerScope<Duration> expected =
+        view.roster.settings.expected_in(id_of(scope.sites.front()));
     if (scope.serving == 0 && cluster.serving > 0) {
       warnings.push_back(name + " has no time");
     } else if (scope.serving < cluster.serving) {
       warnings.push_back(fmt::format("{} server(s) give cluster time, but none in {}",
                                      cluster.serving - scope.serving, name));
-    } else if (scope.half_width >= kPromisedHalfWidth && cluster.half_width < kPromisedHalfWidth) {
-      warnings.push_back(fmt::format("{} is wider than the promised 5 ms: {}", name,
+    } else if (scope.half_width >= expected[scope.kind] &&
+               cluster.half_width < expected.cluster()) {
+      warnings.push_back(fmt::format("{} is wider than the expected {} ms: {}", name,
+                                     in_ms(expected[scope.kind]),
                                      cause_text(named_parts(scope.parts), view.era())));
     }
   }
@@ -112,11 +117,14 @@ std::optional<std::string> narrowing_advice(const ClusterView& view) {
   if (view.steerer() == nullptr) return std::nullopt;
   Duration excess{};
   for (const auto& [id, status] : view.statuses) {
+    const Member* member = view.roster.find(id);
+    const auto expected =
+        view.roster.settings.expected_in(member != nullptr ? member->site_id() : 0);
     for (const Scope scope : kScopes) {
       const auto time = time_in(status, scope);
       if (!time) continue;
       excess = std::max(excess, std::min({status.creditable, time->parts.recovery,
-                                          time->span.half_width() - kPromisedHalfWidth}));
+                                          time->span.half_width() - expected[scope]}));
     }
   }
   if (time_to_slew(excess, view.era()) <= kWorthACommand) return std::nullopt;
@@ -385,7 +393,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
   if (const auto cut = cut_warning(view)) warnings.push_back(*cut);
   if (const auto narrow = mtu_warning(view)) warnings.push_back(*narrow);
   for (const SiteSummary& site : summarize_sites(view))
-    add_site_warnings(site, view.era(), warnings);
+    add_site_warnings(site, view.era(), expected_of(site, view.roster.settings), warnings);
   for (const SitePair& pair : measured_pairs(view)) {
     if (!pair.floor_is_beaten()) continue;
     warnings.push_back(fmt::format(

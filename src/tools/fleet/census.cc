@@ -212,6 +212,7 @@ class CensusTaker {
       if (may_hide_hosts(*server)) census_.starting.push_back(server->name);
     }
     std::ranges::sort(census_.starting);
+    census_.sites = target_->sites;
     for (size_t server = 0; server < target_->servers.size(); ++server) {
       if (caller_.answered(server)) census_.sites.insert(target_->servers[server].site);
     }

@@ -38,6 +38,7 @@ struct CensusTarget {
   Duration host_poll{};
   std::vector<ServerId> unmasked;  // the servers that a host believes alone
   Duration round_trip{};           // to the furthest server, if it is known
+  std::set<std::string> sites;     // in which some server has answered already
 
   static CensusTarget of(const Roster& roster, AdminKeys keys, Duration timeout);
 };

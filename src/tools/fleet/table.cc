@@ -106,7 +106,7 @@ HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
   troubles.add(Trouble::refusing, !entry.last.half_width);
   troubles.add(Trouble::wide,
                card.wide || (entry.last.half_width &&
-                             widest_by_now(entry.last, verdict.age) >= kPromisedHalfWidth));
+                             widest_by_now(entry.last, verdict.age) >= card.limit()));
   troubles.add(Trouble::not_syncing, !card.syncing);
   troubles.add(Trouble::doubtful, card.doubtful);
   troubles.add(Trouble::old_key, entry.last.key < keys.sends_with || card.newest_key < keys.newest);

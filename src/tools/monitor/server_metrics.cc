@@ -19,6 +19,12 @@ bool votes_only(const ServerSnapshot& snapshot) {
          !snapshot.roster->gives_time(snapshot.self.site_id());
 }
 
+double expected_seconds(const ServerSnapshot& snapshot, Scope scope) {
+  const SiteId site = snapshot.self.site_id();
+  return in_seconds(snapshot.roster ? snapshot.roster->settings.expected_in(site)[scope]
+                                    : kPromisedHalfWidth);
+}
+
 void add_roles(Exposition& out, const ServerSnapshot& snapshot) {
   const ServerStatus& status = snapshot.status;
   out.begin_gauge("state", "1 for the server's present state.");
@@ -57,6 +63,8 @@ void add_widths(Exposition& out, const ServerSnapshot& snapshot) {
   const ServerStatus& status = snapshot.status;
   const bool serving = status.span && !votes_only(snapshot);
   out.gauge("serving", "1 while it has time to give to hosts.", flag(serving));
+  out.gauge("expected_half_width_seconds", "What its half-width should stay under.",
+            expected_seconds(snapshot, Scope::cluster));
   if (serving) {
     out.gauge("half_width_seconds", "Half the width of its span.",
               in_seconds(status.span->half_width()));
@@ -97,13 +105,15 @@ void add_scopes(Exposition& out, const ServerSnapshot& snapshot) {
     Exposition::Labels labels;
     std::optional<ScopeStatus> time;
     ScopeSteering steering;
+    double expected = 0;
   };
   const auto own = [&](Scope scope, std::string_view name) {
     const auto& all = snapshot.status.steering;
     const auto steering = std::ranges::find(all, ScopeKey{scope, id_of(name)}, &ScopeSteering::key);
     return Own{{{"kind", name_of(scope)}, {"scope", name}},
                time_in(snapshot.status, scope),
-               steering != all.end() ? *steering : ScopeSteering{}};
+               steering != all.end() ? *steering : ScopeSteering{},
+               expected_seconds(snapshot, scope)};
   };
   std::vector<Own> scopes{own(Scope::site, snapshot.self.site)};
   const auto& roster = snapshot.roster;
@@ -112,7 +122,8 @@ void add_scopes(Exposition& out, const ServerSnapshot& snapshot) {
     scopes.push_back(own(Scope::region, region->name));
   }
   out.begin_gauge("scope_serving", "1 while it has time to give in its site's or region's scope.");
-  for (const auto& [labels, time, steering] : scopes) out.sample(labels, flag(time.has_value()));
+  for (const auto& [labels, time, steering, expected] : scopes)
+    out.sample(labels, flag(time.has_value()));
   if (roster && roster->settings.feature_level >= kOwnScopesLevel) {
     out.begin_gauge("scope_steered", "1 while that scope's own steerer commits frames.");
     for (const Own& scope : scopes) out.sample(scope.labels, flag(scope.steering.steered));
@@ -122,13 +133,16 @@ void add_scopes(Exposition& out, const ServerSnapshot& snapshot) {
     for (const Own& scope : scopes)
       out.sample(scope.labels, static_cast<double>(scope.steering.era));
   }
+  out.begin_gauge("scope_expected_half_width_seconds",
+                  "What its half-width there should stay under.");
+  for (const Own& scope : scopes) out.sample(scope.labels, scope.expected);
   if (snapshot.status.scopes.empty()) return;
   out.begin_gauge("scope_half_width_seconds", "Half the width of its span in that scope.");
-  for (const auto& [labels, time, steering] : scopes) {
+  for (const auto& [labels, time, steering, expected] : scopes) {
     if (time) out.sample(labels, in_seconds(time->span.half_width()));
   }
   out.begin_gauge("scope_half_width_part_seconds", "The parts that add up to that half-width.");
-  for (const auto& [labels, time, steering] : scopes) {
+  for (const auto& [labels, time, steering, expected] : scopes) {
     if (time) out.sample(named_parts(time->parts), labels);
   }
 }
@@ -163,6 +177,11 @@ void add_hosts(Exposition& out, const Census& census, const Roster& roster) {
       out.sample({{"host_site", site.name}, {"quantile", fmt::to_string(Spread::kQuantiles.at(n))}},
                  in_seconds(site.spread.half_width_us.at(n) * 1us));
     }
+  }
+  out.begin_gauge("hosts_expected_half_width_seconds", "What those should stay under.");
+  for (const SiteHosts& site : sites) {
+    const PerScope<Duration> expected = roster.settings.expected_in(id_of(site.name));
+    out.sample({{"host_site", site.name}}, in_seconds(std::ranges::max(expected.all)));
   }
   out.begin_gauge("hosts_in_trouble", "A site's hosts that `spanclock hosts` lists, by trouble.");
   for (const SiteHosts& site : sites) {
