@@ -99,7 +99,8 @@ struct HostPage {
   void fields(auto& visit) { visit(hosts, next, later()); }
 };
 
-inline constexpr size_t kMostAskedHosts = 80;
+inline constexpr size_t kMostAskedHosts = 64;
+inline constexpr size_t kMostAskedHostsOf040 = 80;
 
 // Answered with `Verdicts`, in the same order.
 struct AskVerdicts {
@@ -111,7 +112,7 @@ struct AskVerdicts {
   uint64_t ticket = 0;
 
   void fields(auto& visit) { visit(hosts, forget, later(ticket)); }
-  bool valid() const { return hosts.size() <= kMostAskedHosts; }
+  bool valid() const { return hosts.size() <= kMostAskedHostsOf040; }
   // Tickets count nanoseconds. In their life, no host can come back and fall silent again.
   bool is_valid_at(uint64_t newest_ticket) const {
     constexpr uint64_t kLife = Duration{10s}.count();
@@ -151,7 +152,7 @@ struct Spread {
   void fields(auto& visit) { visit(site, hosts, half_width_us); }
 };
 
-inline constexpr size_t kMostSpreads = 40;
+inline constexpr size_t kMostSpreads = 31;  // so many fit a datagram
 
 struct Spreads {
   std::vector<Spread> sites;  // those with the most hosts
