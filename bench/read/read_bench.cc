@@ -44,6 +44,24 @@ int next_batch(spanclock* clock, Batch* out) {
   return spanclock_next_ids(clock, out->data(), out->size());
 }
 
+// All threads share one writer.
+spanclock_writer* writer_on(spanclock* clock) {
+  static spanclock_writer* const writer = [clock] {
+    spanclock_writer* opened = nullptr;
+    spanclock_writer_open(clock, &opened);
+    return opened;
+  }();
+  return writer;
+}
+int begin_and_end(spanclock* clock, spanclock_id* out) {
+  spanclock_writer* writer = writer_on(clock);
+  const int error = spanclock_writer_begin(writer, 0, out, nullptr);
+  return error != SPANCLOCK_OK ? error : spanclock_writer_end(writer, *out);
+}
+int watermark(spanclock* clock, int64_t* out) {
+  return spanclock_writer_watermark(writer_on(clock), out);
+}
+
 using Readings = std::array<spanclock_reading, SPANCLOCK_SCOPES>;
 int read_all(spanclock* clock, Readings* out) { return spanclock_read_all(clock, out->data()); }
 
@@ -113,6 +131,8 @@ void reads(const TempFolder& folder) {
   for (const int threads : {1, cores}) {
     time_reads<spanclock_now>("`spanclock_now`", clock, threads);
     time_reads<spanclock_next_id, spanclock_id>("`spanclock_next_id`", clock, threads);
+    time_reads<begin_and_end, spanclock_id>("`spanclock_writer_begin` and `_end`", clock, threads);
+    if (threads == 1) time_reads<watermark, int64_t>("`spanclock_writer_watermark`", clock, 1);
     time_reads<clocks_alone>("their two clock reads alone, inline", clock, threads);
     time_reads<spanclock_now_monotonic>("`spanclock_now_monotonic`", clock, threads);
   }

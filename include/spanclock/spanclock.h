@@ -43,8 +43,8 @@ enum spanclock_error {
   SPANCLOCK_ERR_LEFT_SCOPE = 14,    /* it has left the scope that this handle has read */
   SPANCLOCK_ERR_OTHER_CLUSTER = 15, /* its agent has left the cluster that this handle has read */
   SPANCLOCK_ERR_NO_UTC = 16,        /* UTC is unknown, or wider than the cluster's limit */
-  SPANCLOCK_ERR_FULL = 17,          /* the queue is full, counting waits just cancelled */
-  SPANCLOCK_ERR_CLOSED = 18         /* the queue was shut down, or inherited through a fork */
+  SPANCLOCK_ERR_FULL = 17,          /* a writer or a queue is full, counting waits just cancelled */
+  SPANCLOCK_ERR_CLOSED = 18         /* the queue or writer is shut down, or came through a fork */
 };
 
 /* With `page` NULL: $SPANCLOCK_PAGE, or else /run/spanclock/page. The page's folder must exist.
@@ -131,6 +131,25 @@ int spanclock_next_id_span_after(spanclock* clock, int64_t after_ns, spanclock_i
 /* Negative, zero or positive, as `a` is below, equal to or above `b`. */
 int spanclock_id_compare(spanclock_id a, spanclock_id b);
 
+/* A writer knows which of its ids are in flight, and so can tell a merger that no lower one will
+ * come. Any thread may make any call. `clock` must outlive it. In a forked child it gives
+ * SPANCLOCK_ERR_CLOSED: open another there. */
+typedef struct spanclock_writer spanclock_writer;
+int spanclock_writer_open(spanclock* clock, spanclock_writer** out);
+/* As spanclock_next_id_span_after, and the id is in flight until it is ended. `after_ns` may be 0,
+ * and `span` NULL. */
+int spanclock_writer_begin(spanclock_writer* writer, int64_t after_ns, spanclock_id* id,
+                           spanclock_span* span);
+/* Call it once the event is ahead of any later watermark on its way, or will never be sent. An id
+ * that is not in flight gives SPANCLOCK_ERR_ARGUMENT. It works while the clock refuses. */
+int spanclock_writer_end(spanclock_writer* writer, spanclock_id id);
+/* Every id of this writer with a time_ns at or below the watermark has been ended, and no more will
+ * be begun, whatever the clock does. It never falls, and is certainly past. It fails if a read
+ * does, and the last one still holds. */
+int spanclock_writer_watermark(spanclock_writer* writer, int64_t* out_ns);
+/* No other call on the writer may be running. NULL is allowed. */
+void spanclock_writer_close(spanclock_writer* writer);
+
 /* Both forms lose nothing, and sort byte by byte as the ids do. Whatever is no id, or no id's form,
  * gives SPANCLOCK_ERR_ARGUMENT. Text is "2027-01-06T05:04:56.123456789Z-0123456789abcd", with a
  * final zero; it is read in either case. A UUID is of version 7, in network order. */
@@ -167,8 +186,8 @@ int spanclock_read_all(spanclock* clock, spanclock_reading out[SPANCLOCK_SCOPES]
 /* As spanclock_compare, but SPANCLOCK_UNRELATED unless both are of one timescale. */
 enum spanclock_order spanclock_compare_readings(const spanclock_reading* a,
                                                 const spanclock_reading* b);
-/* "CLUSTER/ERA/cluster", or with "region:ID" or "site:ID" last. Equal timescales have equal texts.
- */
+/* "CLUSTER/ERA/cluster", or with "region:ID", "site:ID" or "fake" last. Equal timescales have equal
+ * texts. */
 int spanclock_timescale_to_text(const spanclock_timescale* timescale,
                                 char out[SPANCLOCK_NAME_SIZE]);
 /* The name of this host's site or region, or "cluster". `scope` is a spanclock_scope. */
@@ -191,6 +210,20 @@ typedef struct {
   spanclock_span window;
 } spanclock_doubt;
 int spanclock_doubtful(spanclock* clock, spanclock_doubt* out);
+
+/* A fake clock, for tests. It needs no agent, and its span is time_ns +- half_width_ns until you
+ * change it. Every call on a handle works on it, and waits, queues and writers follow it. Timeouts
+ * are still real time. Its timescale equals no real one, and nothing but this call makes one. */
+int spanclock_open_fake(int64_t time_ns, int64_t half_width_ns, spanclock** out);
+/* These give SPANCLOCK_ERR_ARGUMENT for a real clock or a negative number. `set` may go back. */
+int spanclock_fake_set(spanclock* clock, int64_t time_ns);
+int spanclock_fake_advance(spanclock* clock, int64_t by_ns);
+/* Sets the half-width, so it narrows too. Past 250 ms, or the handle's limit, reads are refused. */
+int spanclock_fake_widen(spanclock* clock, int64_t half_width_ns);
+/* Reads give `error`, which must be one that a real read can give, until it is SPANCLOCK_OK. */
+int spanclock_fake_refuse(spanclock* clock, int error);
+/* Adds 1 to the era, which starts at 1, and leaves the time as it is. */
+int spanclock_fake_begin_era(spanclock* clock);
 
 /* Remote reads ask the servers each time, and so need no agent and trust no local clock.
  * `config` is an agent's configuration file; NULL means /etc/spanclock/agent.toml. On

@@ -316,7 +316,66 @@ class Clock {
   spanclock* handle() const noexcept { return handle_.get(); }
 
  private:
+  friend class FakeClock;
+  Clock(Time time, Duration half_width, std::nullptr_t /*fake*/) {
+    spanclock* handle = nullptr;
+    detail::require(spanclock_open_fake(detail::to_c(time), half_width.count(), &handle));
+    handle_.reset(handle);
+  }
+
   std::unique_ptr<spanclock, void (*)(spanclock*)> handle_{nullptr, spanclock_close};
+};
+
+// A clock for tests, which needs no agent and moves only when it is told to.
+class FakeClock : public Clock {
+ public:
+  FakeClock(Time time, Duration half_width) : Clock(time, half_width, nullptr) {}
+
+  void set(Time time) const { detail::require(spanclock_fake_set(handle(), detail::to_c(time))); }
+  void advance(Duration by) const { detail::require(spanclock_fake_advance(handle(), by.count())); }
+  // Sets the half-width, so it narrows too.
+  void widen(Duration half_width) const {
+    detail::require(spanclock_fake_widen(handle(), half_width.count()));
+  }
+  // Reads fail with `error`, until it is SPANCLOCK_OK.
+  void refuse(spanclock_error error) const {
+    detail::require(spanclock_fake_refuse(handle(), error));
+  }
+  void begin_era() const { detail::require(spanclock_fake_begin_era(handle())); }
+};
+
+// Gives ids, and a watermark below all that are in flight or yet to come. Threads may share one.
+class Writer {
+ public:
+  // The clock must outlive it.
+  explicit Writer(const Clock& clock) {
+    spanclock_writer* handle = nullptr;
+    detail::require(spanclock_writer_open(clock.handle(), &handle));
+    handle_.reset(handle);
+  }
+
+  // An id above `after`, which holds the watermark back until it is ended.
+  [[nodiscard]] Id begin(Time after = {}) const { return begin_span(after).first; }
+  [[nodiscard]] std::pair<Id, Span> begin_span(Time after = {}) const {
+    spanclock_id id{};
+    spanclock_span span{};
+    detail::require(spanclock_writer_begin(handle(), detail::to_c(after), &id, &span));
+    return {Id(id), detail::from_c(span)};
+  }
+  // Call it once the event is ahead of any later watermark on its way, or will never be sent.
+  void end(const Id& id) const { detail::require(spanclock_writer_end(handle(), id.to_c())); }
+  // It never falls, and is certainly past.
+  Time watermark() const {
+    std::int64_t mark = 0;
+    detail::require(spanclock_writer_watermark(handle(), &mark));
+    return Time{Duration{mark}};
+  }
+
+  spanclock_writer* handle() const noexcept { return handle_.get(); }
+
+ private:
+  std::unique_ptr<spanclock_writer, void (*)(spanclock_writer*)> handle_{nullptr,
+                                                                         spanclock_writer_close};
 };
 
 // Commit waits in bulk. Any thread may push or cancel, and one at a time may take.

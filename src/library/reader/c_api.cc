@@ -130,7 +130,8 @@ int spanclock_timescale_to_text(const spanclock_timescale* timescale, char* out)
     return SPANCLOCK_ERR_ARGUMENT;
   char* end = fmt::format_to(out, "{:016x}/{}/", timescale->cluster, timescale->era);
   if (timescale->scope == SPANCLOCK_SCOPE_CLUSTER) {
-    end = fmt::format_to(end, "cluster");
+    end = fmt::format_to(end, "{}",
+                         timescale->scope_id == sc::FakeClock::kScopeId ? "fake" : "cluster");
   } else {
     const char* kind = timescale->scope == SPANCLOCK_SCOPE_SITE ? "site" : "region";
     end = fmt::format_to(end, "{}:{:016x}", kind, timescale->scope_id);
@@ -236,9 +237,11 @@ const char* spanclock_strerror(int error) {
     case SPANCLOCK_ERR_NO_UTC:
       return "UTC is not known within the refusal limit; `spanclock status` shows the references";
     case SPANCLOCK_ERR_FULL:
-      return "the queue already holds its limit of 4,194,304 waits";
+      return "the queue already holds its limit of 4,194,304 waits, or the writer as many ids in "
+             "flight from this thread";
     case SPANCLOCK_ERR_CLOSED:
-      return "the queue was shut down, or belongs to the process that this one was forked from";
+      return "the queue was shut down, or the queue or writer belongs to the process that this one "
+             "was forked from";
     default:
       return "unknown error";
   }

@@ -10,4 +10,5 @@ struct spanclock : sc::Reader {  // NOLINT(readability-identifier-naming): the C
   spanclock(const char* page, const char* scope)
       : Reader(std::filesystem::absolute(sc::page_path(page != nullptr ? page : "")),
                scope != nullptr ? scope : "cluster") {}
+  explicit spanclock(std::unique_ptr<sc::FakeClock> fake) : Reader(std::move(fake)) {}
 };

@@ -42,6 +42,11 @@ class LastTimes {
 
 constinit thread_local LastTimes last_times;
 
+// The kernel's own generator is copied too, unless the hypervisor tells it of the restore.
+uint64_t draw_unique() {
+  return (random_u64() ^ cycles()) % ((uint64_t{1} << kUniqueBits) - SPANCLOCK_LARGEST_BATCH);
+}
+
 }  // namespace
 
 constinit thread_local PerScope<IdStream> id_streams;
@@ -55,11 +60,28 @@ int renew(IdStream& stream, uint64_t scope_key, uint64_t edition) try {
     stream = {.scope_key = scope_key, .last = last};
   }
   const uint64_t mark = mark_process();
-  // The kernel's own generator is copied too, unless the hypervisor tells it of the restore.
-  stream.unique =
-      (random_u64() ^ cycles()) % ((uint64_t{1} << kUniqueBits) - SPANCLOCK_LARGEST_BATCH);
+  stream.unique = draw_unique();
   stream.drawn_at = mark != 0 ? edition + mark : ~edition;  // the latter matches no later read
   return SPANCLOCK_OK;
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
+}
+
+int next_fake_id(Reader& reader, Span span, ClusterTime after, spanclock_id& out) try {
+  const ChecksThrow in_library;
+  const NoCancel in_a_read;
+  std::atomic<ClusterTime>& last_id = reader.fake()->last_id();
+  for (ClusterTime last = last_id;;) {
+    // Another thread may have taken `last` since `span` was read, so a newer span judges the lead.
+    Span newer;
+    if (const int error = reader.read(newer); error != SPANCLOCK_OK) return error;
+    ClusterTime time;
+    if (!time_above(reader, newer, std::max({last, after, span.latest - 1ns}), time))
+      return SPANCLOCK_ERR_TOO_WIDE;
+    if (!last_id.compare_exchange_weak(last, time)) continue;
+    out = {time.time_since_epoch().count(), draw_unique()};
+    return SPANCLOCK_OK;
+  }
 } catch (const std::exception&) {
   return SPANCLOCK_ERR_SYSTEM;
 }

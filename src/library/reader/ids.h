@@ -29,29 +29,38 @@ struct IdStream {
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local PerScope<IdStream> id_streams;
 
 [[gnu::noinline]] int renew(IdStream& stream, uint64_t scope_key, uint64_t edition);
+[[gnu::noinline]] int next_fake_id(Reader& reader, Span span, ClusterTime after, spanclock_id& out);
+
+// The time for an id that must be above `floor`. False if that would lead the span too far.
+[[gnu::always_inline]] inline bool time_above(const Reader& reader, const Span& span,
+                                              ClusterTime floor, ClusterTime& time) {
+  // No healthy span is wider, so only a lead beyond this is worth a look at the limit.
+  constexpr Duration kUsualLead = 2 * kPromisedHalfWidth;
+
+  time = span.latest;
+  if (time <= floor) [[unlikely]] {
+    if (floor - time > kUsualLead && (floor - span.earliest) / 2 >= reader.limit()) return false;
+    time = floor + 1ns;
+  }
+  return true;
+}
 
 // An id whose time is above `after`, and the span that was read for it. The SPANCLOCK_LARGEST_BATCH
 // numbers from its `unique` up are the caller's too.
 [[gnu::always_inline]] inline int next_id(Reader& reader, ClusterTime after, spanclock_id& out,
                                           Span& span) {
-  // No healthy span is wider, so only a lead beyond this is worth a look at the limit.
-  constexpr Duration kUsualLead = 2 * kPromisedHalfWidth;
-
   uint64_t edition = 0;
   if (const int error = reader.read(span, edition); error != SPANCLOCK_OK) [[unlikely]]
     return error;
   IdStream& stream = id_streams[reader.scope()];
   if (stream.drawn_at != edition + process_mark() || stream.scope_key != reader.scope_key())
       [[unlikely]] {
+    if (reader.fake() != nullptr) return next_fake_id(reader, span, after, out);
     if (const int error = renew(stream, reader.scope_key(), edition); error != SPANCLOCK_OK)
       return error;
   }
-  ClusterTime time = span.latest;
-  if (const ClusterTime floor = std::max(stream.last, after); time <= floor) [[unlikely]] {
-    if (floor - time > kUsualLead && (floor - span.earliest) / 2 >= reader.limit())
-      return SPANCLOCK_ERR_TOO_WIDE;
-    time = floor + 1ns;
-  }
+  ClusterTime time;
+  if (!time_above(reader, span, std::max(stream.last, after), time)) return SPANCLOCK_ERR_TOO_WIDE;
   stream.last = time;
   out = {time.time_since_epoch().count(), stream.unique};
   return SPANCLOCK_OK;

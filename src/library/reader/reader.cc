@@ -142,6 +142,10 @@ int Reader::find_scope() {
 }
 
 int Reader::scopes(ScopesRecord& out) {
+  if (fake_) {
+    out = {};
+    return SPANCLOCK_OK;
+  }
   Loaded loaded;
   if (const int error = load_newest(loaded); error != SPANCLOCK_OK) return error;
   const auto scopes = loaded.attachment->page.scopes();
@@ -282,6 +286,13 @@ std::optional<Reader::Checked> Reader::read_record(ClockMemory::Version memory,
 }
 
 int Reader::read_in_full(Span& out, uint64_t& edition) try {
+  if (fake_) {
+    spanclock_reading reading{};
+    const int error = fake_->read(limit(), reading);
+    out = span_of(reading.span);
+    edition = FakeClock::kEdition;
+    return error;
+  }
   const ChecksThrow in_library;
   for (;;) {
     const ClockMemory::Version memory = memory_.version();
@@ -314,6 +325,7 @@ int Reader::read_in_full(Span& out, uint64_t& edition) try {
 
 // The era is that of the span if the slot stayed the same throughout the read.
 int Reader::read_named(spanclock_reading& out) {
+  if (fake_) return fake_->read(limit(), out);
   for (;;) {
     const Attachment* attachment = attachment_.load(std::memory_order_acquire);
     const auto look = attachment != nullptr ? std::optional(Look(*attachment->slot)) : std::nullopt;
@@ -332,7 +344,7 @@ int Reader::read_named(spanclock_reading& out) {
 
 int Reader::read_all(PerScope<spanclock_reading>& out) try {
   const ChecksThrow in_library;
-  if (const int error = read_named(out[scope()]); error != SPANCLOCK_OK) return error;
+  if (const int error = read_named(out[scope()]); error != SPANCLOCK_OK || fake_) return error;
   for (;;)
     if (const auto result = read_others(out)) return *result;
 } catch (const std::exception&) {
@@ -380,6 +392,10 @@ int Reader::read_utc(UtcSpan& out) {
   const int error = scope() == Scope::cluster ? read_named(all.cluster()) : read_all(all);
   if (error != SPANCLOCK_OK) return error;
   const auto& [span, timescale] = all.cluster();
+  if (fake_) {
+    out = {UtcTime{Duration{span.earliest_ns}}, UtcTime{Duration{span.latest_ns}}};
+    return SPANCLOCK_OK;
+  }
   const auto utc = attachment_.load(std::memory_order_acquire)->page.utc();
   if (!utc || utc->cluster != timescale.cluster || utc->era != timescale.era)
     return SPANCLOCK_ERR_NO_UTC;
@@ -388,6 +404,7 @@ int Reader::read_utc(UtcSpan& out) {
 }
 
 Duration Reader::limit() const {
+  if (fake_) return std::min(limit_.load(), FakeClock::kRefusalLimit);
   const Look look(*attachment_.load(std::memory_order_acquire)->slot);
   return std::min(limit_.load(), look.field<Duration>(offsetof(Slot, era.refuse)));
 }
@@ -435,6 +452,7 @@ int Reader::until_past(ClusterTime time, Duration& out) {
 
 Duration Reader::until_past(ClusterTime time, const Span& span) const {
   if (span.earliest > time) return 0ns;
+  if (fake_) return FakeClock::kLookEvery;
   // The lower edge moves slower than the counter, by 350 ppm at the default rates.
   const Duration behind = std::min(time, span.earliest + kLongestElapsed) - span.earliest + 1ns;
   const ClockSource& source = attachment_.load(std::memory_order_acquire)->source;
@@ -451,6 +469,10 @@ int Reader::last_sync(Span& out) {
 }
 
 int Reader::doubtful(DoubtfulWindow& out) {
+  if (fake_) {
+    out = {};
+    return SPANCLOCK_OK;
+  }
   Loaded loaded;
   if (const int error = load_newest(loaded); error != SPANCLOCK_OK) return error;
   if (const int error = admit(loaded, false); error != SPANCLOCK_OK) return error;

@@ -3,10 +3,12 @@
 // What is behind a `spanclock` handle: a page, and the clocks that it names.
 
 #include <atomic>
+#include <memory>
 #include <string>
 
 #include "library/reader/clock_memory.h"
 #include "library/reader/edge_lines.h"
+#include "library/reader/fake_clock.h"
 #include "library/reader/scope_choice.h"
 #include "platform/clock/source.h"
 #include "platform/page/layout.h"
@@ -18,6 +20,8 @@ namespace sc {
 class Reader {
  public:
   Reader(std::string path, std::string_view scope) : choice_(scope), path_(std::move(path)) {}
+  // It is never attached, so all its reads take the slowest way, and only that looks for a fake.
+  explicit Reader(std::unique_ptr<FakeClock> fake) : choice_("cluster"), fake_(std::move(fake)) {}
   Reader(const Reader&) = delete;
   Reader& operator=(const Reader&) = delete;
   ~Reader();
@@ -26,6 +30,7 @@ class Reader {
   int attach();
 
   const std::string& path() const { return path_; }
+  FakeClock* fake() const { return fake_.get(); }  // null for a real clock
   Scope scope() const { return choice_.scope(); }
   // Names the cluster and the scope, once a read has succeeded.
   uint64_t scope_key() const { return choice_.key(); }
@@ -135,6 +140,7 @@ class Reader {
   ScopeChoice choice_;
   ClockMemory memory_;
   const std::string path_;
+  const std::unique_ptr<FakeClock> fake_;
 };
 
 inline int Reader::read(Span& out, uint64_t& edition) {

@@ -1,11 +1,9 @@
 #include "library/reader/wait_queue.h"
 
 #include <sys/timerfd.h>
-#include <unistd.h>
 
 #include <algorithm>
 
-#include "library/reader/process_mark.h"
 #include "library/reader/waits.h"
 
 namespace sc {
@@ -18,13 +16,6 @@ constexpr Duration kShortestSleep = 25us;
 constexpr Duration kDisarmed = 0ns;
 constexpr Duration kAtOnce = 1ns;
 
-size_t own_lane_number() {
-  static constinit std::atomic<size_t> threads = 0;
-  [[gnu::tls_model("initial-exec")]] static constinit thread_local size_t number = 0;
-  if (number == 0) number = ++threads;
-  return number;
-}
-
 // It is unreadable from now until it fires.
 void set_timer(const Fd& timer, Duration after) {
   const itimerspec setting{.it_value = {after / 1s, (after % 1s).count()}};
@@ -33,12 +24,7 @@ void set_timer(const Fd& timer, Duration after) {
 
 }  // namespace
 
-WaitQueue::WaitQueue(Reader& reader, Fd timer)
-    : reader_(reader), timer_(std::move(timer)), owner_mark_(mark_process()), owner_(getpid()) {}
-
-bool WaitQueue::is_inherited() const {
-  return owner_mark_ != 0 ? process_mark() != owner_mark_ : getpid() != owner_;
-}
+WaitQueue::WaitQueue(Reader& reader, Fd timer) : reader_(reader), timer_(std::move(timer)) {}
 
 int WaitQueue::push(ClusterTime time, uint64_t tag) {
   if (shut_down_) return SPANCLOCK_ERR_CLOSED;
@@ -156,9 +142,9 @@ void WaitQueue::merge_batches() {
     left[count++] = &batch;
   }
   while (count > 0) {
-    auto* const lowest =
-        std::ranges::min_element(left.data(), left.data() + count, std::less<Wait>{},
-                                 [](auto* batch) -> auto& { return batch->back(); });
+    auto* const lowest = std::ranges::min_element(
+        left.data(), left.data() + count, std::less<Wait>{},
+        [](auto* batch) -> auto& { return batch->back(); });
     order_.insert((*lowest)->back());
     (*lowest)->pop_back();
     if ((*lowest)->empty()) *lowest = left[--count];

@@ -13,6 +13,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "library/reader/lanes.h"
+#include "library/reader/process_mark.h"
 #include "library/reader/reader.h"
 #include "library/reader/wait_order.h"
 #include "platform/os/fd.h"
@@ -33,12 +35,10 @@ class WaitQueue {
 
   // A forked child shares the timer with its parent, and may have the locks and lists in any state.
   // It must call nothing else, not even the destructor.
-  bool is_inherited() const;
+  bool is_inherited() const { return owner_.is_another_process(); }
   void close_timer() { timer_ = Fd(); }
 
  private:
-  // x86 fetches cache lines in pairs.
-  static constexpr size_t kApart = 128;
   static constexpr size_t kLanes = 16;
 
   struct alignas(kApart) Lane {
@@ -61,8 +61,7 @@ class WaitQueue {
 
   Reader& reader_;
   Fd timer_;
-  const uint64_t owner_mark_;
-  const pid_t owner_;
+  const Owner owner_;
   std::atomic<bool> shut_down_ = false;
   std::array<Lane, kLanes> lanes_;
   alignas(kApart) std::atomic<uint64_t> pushed_ = 0;

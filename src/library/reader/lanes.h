@@ -1,0 +1,21 @@
+#pragma once
+
+// Threads that share an object each write to a lane of their own in it, so none slows another.
+
+#include <atomic>
+#include <cstddef>
+
+namespace sc {
+
+// x86 fetches cache lines in pairs.
+inline constexpr size_t kApart = 128;
+
+// Counts the threads that have asked. Take it modulo the number of lanes.
+inline size_t own_lane_number() {
+  static constinit std::atomic<size_t> threads = 0;
+  [[gnu::tls_model("initial-exec")]] static constinit thread_local size_t number = 0;
+  if (number == 0) number = ++threads;
+  return number;
+}
+
+}  // namespace sc
