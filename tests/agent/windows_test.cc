@@ -185,10 +185,10 @@ TEST(Windows, NorOneThatTheLastAgentLeftOpen) {
   const Estimate held{LocalTime{1s}, {ClusterTime{200s}, ClusterTime{200s}}};
   OwnClock clock;
   AgentNotes notes;
-  clock.resume(open);
-  clock.begin_round(held, /*counts=*/true);
-  clock.admit_jump(-1s, std::nullopt, notes.report.counts);
-  clock.close_doubt(held);
+  clock.resume(Scope::cluster, open);
+  clock.begin_round({{held}}, /*counts=*/true);
+  clock.admit_jump(-1s, {}, notes.report.counts);
+  clock.close_doubt({{held}});
   notes.report.doubt = clock.doubt();
   const Span stamps = decode<AgentNotes>(encode(notes)).value().report.doubt.stamps();
   EXPECT_LE(stamps.earliest, open.from - 1s);
@@ -250,7 +250,7 @@ TEST(Windows, AWindowThatTheLastAgentLeftOpenEndsAtTheFirstSync) {
   const Doubt open{site.truth() - 1s, ClusterTime{kLargestDuration}, 10s};
   site.loss = 1;
   site.restart(host);
-  host.agent.resume_doubt(open);
+  host.agent.resume_doubt(Scope::cluster, open);
   site.run(2s);
   EXPECT_EQ(host.agent.report().doubt.until, open.until);
   const ClusterTime healed = site.truth();

@@ -119,7 +119,7 @@ std::optional<Span> World::span(const FakeHost& host, Scope scope) const {
   const Published page = host.agent.published();
   const auto& estimate = page.times[scope].estimate;
   if (!estimate || page.oscillator != host.oscillator) return std::nullopt;
-  Span span = estimate->at(instant(host).ticks, page.era.rates());
+  Span span = estimate->at(instant(host).ticks, page.era_of(scope).rates());
   if (page.wall_steps) span.latest += lost_time(*page.wall_steps, host.wall_steps);
   return span;
 }
@@ -141,10 +141,6 @@ void World::at(Duration delay, std::function<void()> action) {
 
 void World::check_span(const FakeHost& host) {
   const auto read = span(host);
-  if (!read) {
-    ++seen_.blank;
-    return;
-  }
   Duration error = -kLargestDuration;
   for (const Scope scope : kScopes) {
     if (const auto own = span(host, scope))
@@ -153,6 +149,10 @@ void World::check_span(const FakeHost& host) {
   seen_.wrong += error > 0ns ? 1 : 0;
   seen_.worst = std::max(seen_.worst, error);
   if (error > kReadMargin) seen_.last_wrong = now_ - run_began_;
+  if (!read) {
+    ++seen_.blank;
+    return;
+  }
   seen_.widest = std::max(seen_.widest, read->half_width());
   seen_.oldest = std::max(seen_.oldest, now_ - host.narrowed_at);
 }
@@ -233,17 +233,21 @@ void World::answer(const Packet& request, Duration arrived) {
   const LocalTime ticks{at_rate(now_, servers_ppm)};
   const PerScope<ScopeId> ids = service.roster->settings.scopes_of(service.site);
   for (const Scope scope : kScopes) {
-    if (!server.has_time || ids[scope] == 0) continue;
+    if (!server.has_time || server.lacks[scope] || ids[scope] == 0) continue;
     const ClusterTime center = truth(scope) + server.error;
+    const Duration takeover = server.takeover + (scope == Scope::cluster ? server.cut_off : 0ns);
     service.times[scope] = {
         ids[scope],
-        Estimate{ticks, Span{center, center}.padded(server.half_width + server.takeover),
+        Estimate{ticks, Span{center, center}.padded(server.half_width + takeover),
                  server.last_frame.value_or(truth())},
-        {.geography = server.half_width, .takeover = server.takeover}};
+        {.geography = server.half_width, .takeover = takeover},
+        server.own_eras[scope],
+        /*sure=*/true};
   }
   for (const FakeServer& other : servers) {
     if (other.anchor) service.anchors.push_back(other.member.id());
   }
+  service.own_scopes = service.roster->settings.feature_level >= kOwnScopesLevel;
   service.wants_handback = server.wants_handback;
   service.outage = server.outage;
   service.changes = server.changes;

@@ -30,6 +30,9 @@ struct FakeServer {
   ChangeCount changes;
   std::shared_ptr<const Roster> own_roster;  // if it has an older one
   Era era = kEra;
+  OwnEras own_eras;
+  PerScope<bool> lacks;                   // time in that scope
+  Duration cut_off{};                     // adds to the half-width in the cluster's scope
   std::optional<ClusterTime> last_frame;  // if no more come
   std::optional<UtcOffset> utc;
   Duration error{};  // of its time

@@ -177,7 +177,7 @@ TEST_F(Daemon, APageThatIsCutShortIsMendedInPlace) {
   create_hard_link(Path(config.page), link);
   for (const uintmax_t size : {0, 100, 4096, 5000}) {
     resize_file(link, size);
-    ASSERT_TRUE(eventually([&] { return file_size(link) == 8192 && reads_right(); }))
+    ASSERT_TRUE(eventually([&] { return file_size(link) == 12288 && reads_right(); }))
         << size << agent->err();
     EXPECT_TRUE(syncs_again());
   }
@@ -191,7 +191,7 @@ TEST_F(Daemon, OutlivesAFullFolderAndFilesThatAreEmptiedInIt) {
   const Words own_tmpfs{
       "unshare", "--map-root-user",
       "--mount", "sh",
-      "-ec",     R"(mount -t tmpfs -o size=16k none "$0"; fallocate -l 8k "$0/filler"; exec "$@")",
+      "-ec",     R"(mount -t tmpfs -o size=16k none "$0"; fallocate -l 4k "$0/filler"; exec "$@")",
       run};
   Words probe = own_tmpfs;
   probe.emplace_back("true");
@@ -326,7 +326,9 @@ TEST_F(Daemon, AJumpOfAllClocksIsReportedAndHeals) {
 
 TEST_F(Daemon, EveryWindowOutlastsARestartAndANewPage) {
   SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
-  const auto listed = [&] { return read_page(config.page).value_or(PageContents{}).doubts; };
+  const auto listed = [&] {
+    return read_page(config.page).value_or(PageContents{}).doubts.cluster();
+  };
   DoubtList before;
   for (const size_t windows : {1, 2}) {
     start({"--software-clock", clocks.name(0)});
@@ -348,7 +350,7 @@ TEST_F(Daemon, EveryWindowOutlastsARestartAndANewPage) {
 TEST_F(Daemon, AListThatOutlivedARebootIsCompleteOnlySinceThen) {
   SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
   const auto since = [&] {
-    return read_page(config.page).value_or(PageContents{}).doubts.complete_since;
+    return read_page(config.page).value_or(PageContents{}).doubts.cluster().complete_since;
   };
   start({"--software-clock", clocks.name(0)});
   ASSERT_TRUE(eventually([&] { return since().has_value(); }));

@@ -21,8 +21,8 @@ TEST(Inheritance, APageOfTheSameClusterGivesItsSpanItsMemoryAndItsServers) {
   const PageContents left{
       .slot = slot.slot, .notes = encode(notes), .memory = {5}, .slots = {{slot}}};
 
-  EXPECT_FALSE(inherit(left, kCluster + 1, kSite));
-  const Inheritance got = inherit(left, kCluster, kSite).value_or(Inheritance{});
+  EXPECT_FALSE(inherit(left, kCluster + 1, kSite, 0));
+  const Inheritance got = inherit(left, kCluster, kSite, 0).value_or(Inheritance{});
   EXPECT_THAT(got.servers, testing::ElementsAre(server));
   EXPECT_EQ(got.published.memory.heard.changes, 5);
   EXPECT_EQ(got.published.times.cluster().estimate, kEstimate);
@@ -35,7 +35,7 @@ TEST(Inheritance, OnlyTheClustersTimeComesFromAnotherSitesPage) {
                           .scopes = {kCluster, {{kClusterScope, 8, kSite}}, {{"", "r", "a"}}},
                           .slots = {{slot, slot, slot}}};
   const auto times_in = [&](SiteId site) {
-    return inherit(left, kCluster, site).value_or(Inheritance{}).published.times.all;
+    return inherit(left, kCluster, site, 0).value_or(Inheritance{}).published.times.all;
   };
   EXPECT_THAT(times_in(kSite),
               testing::ElementsAre(HeldTime{kClusterScope, kEstimate}, HeldTime{8, kEstimate},
@@ -52,7 +52,7 @@ TEST(Inheritance, AHostWhoseSiteHasNoServerKeepsItsScopes) {
                           .scopes = {kCluster, {{kClusterScope, 8, 0}}, {{"", "r", "a"}}},
                           .slots = {{slot, slot, {}}}};
   EXPECT_THAT(
-      inherit(left, kCluster, kSite).value_or(Inheritance{}).published.times.all,
+      inherit(left, kCluster, kSite, 0).value_or(Inheritance{}).published.times.all,
       testing::ElementsAre(HeldTime{kClusterScope, kEstimate}, HeldTime{8, kEstimate}, HeldTime{}));
 }
 
@@ -60,13 +60,31 @@ TEST(Inheritance, AWindowWithNoEndIsTakenOverWithItsJump) {
   const ClusterTime never{kLargestDuration};
   const auto left_open = [](ClusterTime slots_end, const Doubt& noted) {
     PageContents left{.notes = encode(AgentNotes{.cluster = kCluster, .report = {.doubt = noted}})};
-    left.slot.doubtful = {1, ClusterTime{5s}, slots_end};
-    return inherit(left, kCluster, kSite).value_or(Inheritance{}).open_doubt;
+    left.slots.cluster().slot.doubtful = {1, ClusterTime{5s}, slots_end};
+    return inherit(left, kCluster, kSite, 0).value_or(Inheritance{}).open_doubts.cluster();
   };
   EXPECT_FALSE(left_open(ClusterTime{9s}, {ClusterTime{6s}, never, 1s}));
   EXPECT_EQ(left_open(never, {ClusterTime{6s}, never, 1s}).value_or(Doubt{}).jump, 1s);
   // The agent died before it wrote the notes.
   EXPECT_EQ(left_open(never, {}).value_or(Doubt{}).from, ClusterTime{5s});
+}
+
+TEST(Inheritance, ASiteWithItsOwnSteererKeepsItsEraAndItsWindowWithoutClusterTime) {
+  const ClusterTime never{kLargestDuration};
+  const HostMemory memory{.own_scopes = true, .home_servers = 77};
+  AgentNotes notes{.cluster = kCluster};
+  notes.report.doubt_in(Scope::site) = {ClusterTime{6s}, never, 1s};
+  DelayedSlot slot = DelayedSlot::of({Baseline{3}, kEra, kEstimate}, {});
+  slot.slot.doubtful = {1, ClusterTime{5s}, never};
+  const PageContents left{.notes = encode(notes),
+                          .scopes = {kCluster, {{kClusterScope, 0, kSite}}, {{"", "", "a"}}},
+                          .slots = {{DelayedSlot{}, {}, slot}},
+                          .scope_memory = scope_memory_of(notes.report, memory)};
+  const Inheritance got = inherit(left, kCluster, kSite, 0).value_or(Inheritance{});
+  EXPECT_EQ(got.published.memory, memory);
+  EXPECT_EQ(got.published.times[Scope::site].estimate, kEstimate);
+  EXPECT_EQ(got.published.era_of(Scope::site), kEra);
+  EXPECT_EQ(got.open_doubts[Scope::site].value_or(Doubt{}).jump, 1s);
 }
 
 TEST(AgentNotes, TheLargestFitThePage) {

@@ -46,12 +46,12 @@ TEST_F(Page, AListOfWindowsIsNotCompleteAfterAnAgentThatKeptNone) {
   const uint64_t cluster = must(read_page(page)).scopes.cluster;
   host->page().publish_doubts(cluster + 1, list);
   host->sync();
-  EXPECT_EQ(must(read_page(page)).doubts, DoubtList{});
+  EXPECT_EQ(must(read_page(page)).doubts.cluster(), DoubtList{});
   host->page().publish_doubts(cluster, list);
-  EXPECT_EQ(must(read_page(page)).doubts, list);
+  EXPECT_EQ(must(read_page(page)).doubts.cluster(), list);
   host.emplace(page);
   host->sync();
-  EXPECT_EQ(must(read_page(page)).doubts, (DoubtList{std::nullopt, list.windows}));
+  EXPECT_EQ(must(read_page(page)).doubts.cluster(), (DoubtList{std::nullopt, list.windows}));
 }
 
 TEST_F(Page, ARestartedAgentKeepsTheFileItsOscillatorAndItsNotes) {

@@ -56,6 +56,7 @@ class Remote : public testing::Test {
                                 Estimate{kNow.ticks, Span{told, told}.padded(half_width), told}};
     }
     if (timeless.contains(server)) service.times = {};
+    if (alter) alter(service);
     ReplyBuffer buffer;
     const ByteView reply =
         responder.respond(request.bytes, kNow.ticks - queued, kNow, service, buffer).reply;
@@ -85,6 +86,7 @@ class Remote : public testing::Test {
   std::set<uint16_t> down;
   std::set<uint16_t> timeless;
   std::set<uint16_t> cut_off;  // from this host only
+  std::function<void(Service&)> alter;
   std::vector<Bytes> replies;
   uint64_t entropy = 0;
   int requests = 0;
@@ -96,6 +98,21 @@ TEST_F(Remote, ALaterReadTakesTwoRequests) {
   requests = 0;
   EXPECT_LT(width(), 100us);
   EXPECT_EQ(requests, 2);
+}
+
+TEST_F(Remote, ASiteWithItsOwnSteererIsReadInItsOwnEraWithoutClusterTime) {
+  for (const bool seated : {true, false}) {
+    alter = [seated](Service& service) {
+      service.own_scopes = service.times[Scope::site].sure = true;
+      service.member = seated;
+      service.times.cluster() = {};
+      service.times[Scope::site].own_era = Era{3, 20, 30, 100ms};
+    };
+    open("a", {0}, "site");
+    EXPECT_EQ(read().value().era, (Era{3, 20, 30, 100ms}));
+    open("a");
+    EXPECT_FALSE(read());
+  }
 }
 
 TEST_F(Remote, OneWrongServerIsOutvoted) {

@@ -99,9 +99,11 @@ tl::expected<Notes, PageFault> PageView::notes() const {
   return std::move(*notes);
 }
 
-DoubtList PageView::doubts(const ScopesRecord& scopes) const {
-  const DoubtsRecord record = file_->at<const PageLayout>()->second.doubts.load().value;
-  if (record.checksum != checksum_of(record) || record.cluster != scopes.cluster ||
+namespace {
+
+// Empty if it is damaged, or has another owner.
+DoubtList list_in(const DoubtsRecord& record, uint64_t owner) {
+  if (record.checksum != checksum_of(record) || record.owner != owner ||
       record.count > record.windows.size())
     return {};
   const auto in_range = [](ClusterTime time) {
@@ -112,10 +114,23 @@ DoubtList PageView::doubts(const ScopesRecord& scopes) const {
     if (!in_range(window.earliest) || !in_range(window.latest) || window.crossed()) return {};
     list.add(window);
   }
-  if (scopes.lists_doubts == 1 && record.complete_since != ClusterTime{} &&
-      in_range(record.complete_since))
+  if (record.complete_since != ClusterTime{} && in_range(record.complete_since))
     list.complete_since = record.complete_since;
   return list;
+}
+
+}  // namespace
+
+DoubtList PageView::doubts(const ScopesRecord& scopes) const {
+  DoubtList list =
+      list_in(file_->at<const PageLayout>()->second.doubts.load().value, scopes.cluster);
+  if (scopes.lists_doubts != 1) list.complete_since.reset();
+  return list;
+}
+
+const ThirdPart* PageView::third_part() const {
+  const size_t size = std::min<size_t>(file_->size(), file_->at<const PageHeader>()->size);
+  return size < sizeof(PageLayout) ? nullptr : &file_->at<const PageLayout>()->third;
 }
 
 tl::expected<PageContents, PageFault> PageView::contents() const {
@@ -133,7 +148,8 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   contents.slots.cluster() = cluster.delayed();
   contents.slots.cluster().slot = contents.slot;
   // After the slot: a window is in the list before another takes its place there.
-  contents.doubts = doubts(*named);
+  const DoubtList clusters = doubts(*named);
+  for (const Scope scope : kScopes) contents.doubts[scope] = clusters.in_scope(scope);
   // The agent names new scopes before it writes their slots.
   if (first.scope_key != named->key(Scope::cluster)) return contents;
   contents.scopes = {named->cluster, named->ids};
@@ -148,6 +164,15 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
         record.slot.baseline.oscillator == first.slot.baseline.oscillator)
       contents.slots[scope] = loaded.delayed();
   }
+  const ThirdPart* third = third_part();
+  const ScopeMemoryRecord more =
+      third != nullptr ? third->memory.load().value : ScopeMemoryRecord{};
+  if (third == nullptr || more.checksum != checksum_of(more) || more.memory == ScopeMemory{})
+    return contents;
+  contents.scope_memory = more.memory;
+  contents.doubts[Scope::region] =
+      list_in(third->doubts[0].load().value, named->key(Scope::region));
+  contents.doubts[Scope::site] = list_in(third->doubts[1].load().value, named->key(Scope::site));
   return contents;
 }
 

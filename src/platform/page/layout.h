@@ -14,7 +14,7 @@
 namespace sc {
 
 inline constexpr uint64_t kPageMagic = 0x4b434c434e415053;  // "SPANCLCK"
-inline constexpr uint32_t kPageVersion = 4;
+inline constexpr uint32_t kPageVersion = 5;
 // A later format only adds to the page, so a library that knows this one can still read it.
 inline constexpr uint32_t kOldestPageVersion = 1;
 
@@ -67,7 +67,7 @@ struct UtcRecord {
 };
 
 struct DoubtsRecord {
-  uint64_t cluster = 0;
+  uint64_t owner = 0;          // the cluster's id, or for a narrower scope its ScopesRecord::key
   ClusterTime complete_since;  // 0: unknown
   uint64_t count = 0;
   std::array<Span, DoubtList::kMostWindows> windows{};
@@ -78,6 +78,11 @@ struct NotesRecord {
   uint64_t size = 0;
   std::array<uint8_t, 1680> bytes{};  // an encoded `Notes`
   PageMemory memory{};
+  uint64_t checksum = 0;
+};
+
+struct ScopeMemoryRecord {
+  ScopeMemory memory{};
   uint64_t checksum = 0;
 };
 
@@ -92,13 +97,11 @@ struct Notes {
 struct PageHeader {
   uint64_t magic = kPageMagic;
   uint32_t oldest_version = kOldestPageVersion;
-  uint32_t size = 8192;
+  uint32_t size = 12288;
   uint64_t version = kPageVersion;
 
   // A page of format 1 is smaller, and has no scopes.
-  bool readable() const {
-    return oldest_version == kOldestPageVersion && size >= PageHeader{}.size;
-  }
+  bool readable() const { return oldest_version == kOldestPageVersion && size >= 8192; }
 };
 
 struct FirstPart {
@@ -125,19 +128,30 @@ struct SecondPart {
   Twin<DoubtsRecord> doubts;             // from format 4 on
   std::atomic<LocalTime> steps_watched;  // likewise: when `wall_steps` was last true; 0: never
   std::array<uint8_t, 304> spare;
+  uint64_t unused;  // holds the place of a retired field
+};
+
+// From format 5 on, and written only where scopes have their own steerers. The library needs none
+// of it.
+struct ThirdPart {
+  std::array<Twin<DoubtsRecord>, 2> doubts;  // the region's and the site's
+  Twin<ScopeMemoryRecord> memory;
+  std::array<uint8_t, 4096 - 2 * sizeof(Twin<DoubtsRecord>) - sizeof(Twin<ScopeMemoryRecord>) - 8>
+      spare;
   uint64_t end;  // kPageMagic, by which the writer knows that the file is still whole
 };
 
 struct PageLayout {
   FirstPart first;
   SecondPart second;
+  ThirdPart third;
 };
 
 static_assert(sizeof(SlotRecord) == 192 && sizeof(FirstPart) == 4096 &&
               sizeof(PageLayout) == PageHeader{}.size);
 
 static_assert(offsetof(PageLayout, second.held) == 5760 &&
-              offsetof(PageLayout, second.utc) == 6336);
+              offsetof(PageLayout, second.utc) == 6336 && offsetof(PageLayout, third) == 8192);
 
 // Where in the file a scope's slot lies.
 inline constexpr PerScope<size_t> kSlotOffsets{{offsetof(PageLayout, first.slot),
@@ -226,6 +240,9 @@ class PageView {
   tl::expected<PageContents, PageFault> contents() const;
 
  private:
+  // Null if the last agent was of an earlier format.
+  const ThirdPart* third_part() const;
+
   std::shared_ptr<const Mapping> file_;
 };
 

@@ -81,6 +81,9 @@ Result<> make_usable(int fd, const std::string& path) {
       ours && header.readable() && std::cmp_greater_equal(status.st_size, sizeof(FirstPart));
   if (!ours && (words != PageWords{} || std::cmp_greater(status.st_size, sizeof words)))
     return fail("{} is not a Spanclock page; move it away or choose another path", path);
+  // An agent of an earlier format left the rest as it found it.
+  if (readable)
+    std::fill(words.begin() + std::min<ptrdiff_t>(header.size / 8, words.size()), words.end(), 0);
   if (!write_page(fd, readable ? words : PageWords{}))
     return fail("can't write the page {}: {}", path, last_error());
   return {};
@@ -119,6 +122,14 @@ Result<Claim> claim(const std::string& path, Duration patience) {
   return Claim{std::move(fd), std::move(side_lock)};
 }
 
+DoubtsRecord record_of(uint64_t owner, const DoubtList& doubts) {
+  DoubtsRecord record{owner, doubts.complete_since.value_or(ClusterTime{}), doubts.windows.size()};
+  check(record.count <= record.windows.size(), "the doubtful windows fit the page");
+  std::ranges::copy(doubts.windows, record.windows.begin());
+  record.checksum = checksum_of(record);
+  return record;
+}
+
 }  // namespace
 
 std::string page_path(const std::string& path) {
@@ -127,9 +138,11 @@ std::string page_path(const std::string& path) {
   return chosen != nullptr && *chosen != '\0' ? chosen : kDefaultPage;
 }
 
-DoubtList PageContents::all_doubts() const {
-  DoubtList all = doubts;
-  if (slot.doubtful.count > 0) all.add({slot.doubtful.from, slot.doubtful.to});
+DoubtList PageContents::all_doubts(Scope scope) const {
+  DoubtList all = doubts[scope];
+  const DoubtfulWindow latest =
+      own_scopes() ? slots[scope].slot.doubtful : in_scope(slot.doubtful, scope);
+  if (latest.count > 0) all.add({latest.from, latest.to});
   return all;
 }
 
@@ -150,7 +163,7 @@ Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) 
   if (!file) return fail("can't map the page {}: {}", path, error_text(file.error()));
 
   PageWriter writer(*file, std::move(claimed.side_lock));
-  (*file)->at<PageLayout>()->second.end = kPageMagic;
+  (*file)->at<PageLayout>()->third.end = kPageMagic;
   auto found = PageView::of(*file).and_then(&PageView::contents);
   if (found && found->slot.baseline.oscillator != 0) writer.found_ = std::move(*found);
   return writer;
@@ -163,7 +176,7 @@ bool PageWriter::is_at(const std::string& path) const {
 bool PageWriter::drop_if_damaged() {
   // A cut within a memory page zeroes the rest of it, and causes no fault.
   const PageLayout& page = *file_->at<PageLayout>();
-  const bool whole = page.first.header.magic == kPageMagic && page.second.end == kPageMagic;
+  const bool whole = page.first.header.magic == kPageMagic && page.third.end == kPageMagic;
   if (dropped_ || (whole && !file_->detached())) return false;
   file_->detach();
   side_lock_ = {};
@@ -207,13 +220,23 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& 
 }
 
 void PageWriter::publish_doubts(uint64_t cluster, const DoubtList& doubts) {
-  DoubtsRecord record{cluster, doubts.complete_since.value_or(ClusterTime{}),
-                      doubts.windows.size()};
-  check(record.count <= record.windows.size(), "the doubtful windows fit the page");
-  std::ranges::copy(doubts.windows, record.windows.begin());
-  record.checksum = checksum_of(record);
-  file_->at<PageLayout>()->second.doubts.store(record);
+  file_->at<PageLayout>()->second.doubts.store(record_of(cluster, doubts));
   lists_doubts_ = true;
+}
+
+void PageWriter::publish_doubts(const PageScopes& scopes, Scope scope, const DoubtList& doubts) {
+  const uint64_t key = ScopesRecord{scopes.cluster, scopes.ids}.key(scope);
+  file_->at<PageLayout>()
+      ->third.doubts.at(static_cast<size_t>(scope) - 1)
+      .store(record_of(key, doubts));
+}
+
+void PageWriter::write_scope_memory(const ScopeMemory& memory) {
+  Twin<ScopeMemoryRecord>& place = file_->at<PageLayout>()->third.memory;
+  if (place.load().value.memory == memory) return;
+  ScopeMemoryRecord record{memory};
+  record.checksum = checksum_of(record);
+  place.store(record);
 }
 
 void PageWriter::publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset) {

@@ -23,6 +23,8 @@ inline constexpr const char* kDefaultPage = "/run/spanclock/page";
 inline constexpr size_t kLargestNotes = 1216;
 // What the agent leaves for its successor alone. Zeros until one has written it.
 using PageMemory = std::array<uint8_t, 64>;
+// More of that, where scopes have their own steerers. Zeros elsewhere.
+using ScopeMemory = std::array<uint8_t, 248>;
 
 // `path`, or if that is empty $SPANCLOCK_PAGE, or else the default.
 std::string page_path(const std::string& path);
@@ -46,9 +48,11 @@ struct PageContents {
   PageScopes scopes;
   PerScope<DelayedSlot> slots;
   std::optional<UtcOffset> utc;  // of the cluster's slot
-  DoubtList doubts;              // it may lack the slot's own window
+  PerScope<DoubtList> doubts;    // each may lack its slot's own window
+  std::optional<ScopeMemory> scope_memory;
 
-  DoubtList all_doubts() const;
+  bool own_scopes() const { return scope_memory.has_value(); }
+  DoubtList all_doubts(Scope scope = Scope::cluster) const;
 };
 
 // One consistent copy of each part, for tools. It is an error if no agent has written the page.
@@ -82,6 +86,9 @@ class PageWriter {
   void publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots);
   // Before the first slots, and before those whose doubtful window replaces another.
   void publish_doubts(uint64_t cluster, const DoubtList& doubts);
+  // Likewise for a region or a site. Tools use these once there is a ScopeMemory.
+  void publish_doubts(const PageScopes& scopes, Scope scope, const DoubtList& doubts);
+  void write_scope_memory(const ScopeMemory& memory);
   // It names its timescale and never goes wrong with age, so it needn't keep step with the slots.
   void publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset);
   // The sum of the wall clock's steps, after the slots that cover them.

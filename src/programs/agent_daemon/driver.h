@@ -12,6 +12,7 @@
 #include "platform/os/udp.h"
 #include "platform/page/page.h"
 #include "programs/agent_daemon/card_keeper.h"
+#include "programs/agent_daemon/doubt_book.h"
 #include "programs/agent_daemon/port_watch.h"
 #include "protocol/agent/agent.h"
 
@@ -44,10 +45,11 @@ class AgentDriver {
     uint64_t tag = 0;  // 0: its stamp is not awaited
     Instant before;
   };
-  // The list of windows as it stood when a break of the clocks took the span.
-  struct Gap {
-    ClusterTime complete_since;
-    ClusterTime from;
+  struct Doubts {
+    DoubtBook book;
+    std::optional<DoubtList> published;
+    ClusterTime closed;  // where the agent ends its latest doubt
+    ClusterTime lasted;  // and where it ended for readers
   };
   struct Opened;
 
@@ -57,9 +59,10 @@ class AgentDriver {
   void step(bool receive);
   Instant read_clock();
   bool receive_batch(Outbox& out);
-  void begin_gap();
-  void publish_doubts(const DoubtfulWindow& latest, bool tested);
-  void publish_slot(const AgentReport& report, const Doubt& doubt);
+  std::span<const Scope> steered() const { return steered_scopes(published_.memory.own_scopes); }
+  DoubtfulWindow publish_doubts(const AgentReport& report, const PageScopes& scopes, Scope scope);
+  void publish_slot(const AgentReport& report);
+  void take(const Published& fresh, const AgentReport& report);
   void close_doubt(const AgentReport& report);
   void renew_page();
   void update_card(const AgentReport& report);
@@ -83,13 +86,8 @@ class AgentDriver {
   std::optional<UtcOffset> published_utc_;
   PerScope<SlotChain> chains_;
   Baseline published_baseline_;
-  DoubtfulWindow inherited_;
-  DoubtList doubts_;
-  std::optional<DoubtList> published_doubts_;
-  std::optional<ClusterTime> tested_until_;  // syncs have tested the reads before this
-  std::optional<Gap> gap_;                   // until there is a span again
-  ClusterTime doubt_closed_;                 // where the agent ends its latest doubt
-  ClusterTime doubt_lasted_;                 // and where it ended for readers
+  PerScope<Doubts> doubts_;     // of the scopes that have a steerer
+  PerScope<ScopeId> last_ids_;  // which those are of
   std::array<Sent, 16> sent_{};
   size_t sends_ = 0;
   uint64_t next_look_up_ = 0;  // in rounds, as is the next

@@ -5,10 +5,26 @@
 namespace sc {
 namespace {
 
-std::vector<Address> servers_in(ByteView notes) {
+// The parts of AgentReport and HostMemory that only scopes with their own steerers need.
+struct ScopeNotes {
+  AgentReport* report;
+  HostMemory* memory;
+  Untested* untested;
+
+  void fields(auto& visit) {
+    visit(memory->own_scopes, memory->home_servers);
+    for (const Scope scope : {Scope::region, Scope::site}) {
+      Doubt& doubt = report->doubt_in(scope);
+      visit(doubt, doubt.opposite, untested->eras[scope], untested->era_outlived[scope],
+            untested->since[scope]);
+    }
+    visit(later());
+  }
+};
+
+std::vector<Address> servers_in(const AgentReport& report) {
   std::vector<Address> servers;
-  const AgentNotes decoded = decode<AgentNotes>(notes).value_or(AgentNotes{});
-  for (const SourceReport& source : decoded.report.sources) {
+  for (const SourceReport& source : report.sources) {
     if (source.id != 0) servers.push_back(source.address);
   }
   return servers;
@@ -16,41 +32,67 @@ std::vector<Address> servers_in(ByteView notes) {
 
 // The notes know the jump, which the window's end must allow for. They are written after the slot,
 // so they may be of an earlier window.
-std::optional<Doubt> open_doubt_in(const PageContents& left) {
+std::optional<Doubt> open_doubt(const DoubtfulWindow& window, const Doubt& noted) {
   constexpr ClusterTime kNoEnd{kLargestDuration};
-  if (left.slot.doubtful.count == 0 || left.slot.doubtful.to != kNoEnd) return std::nullopt;
-  const auto notes = decode<AgentNotes>(left.notes);
-  if (notes && notes->report.doubt.until == kNoEnd) return notes->report.doubt;
-  return Doubt{left.slot.doubtful.from, kNoEnd};
+  if (window.count == 0 || window.to != kNoEnd) return std::nullopt;
+  return noted.until == kNoEnd ? noted : Doubt{window.from, kNoEnd};
+}
+
+DoubtBook book_in(const PageContents& left, Scope scope, bool tested, uint64_t boot) {
+  const Slot& slot = left.slots[scope].slot;
+  DoubtList list = left.doubts[scope];
+  // A page that outlived a reboot may have lost its last writes.
+  if (left.slot.baseline.reading.markers.boot != boot) list.complete_since.reset();
+  std::optional<ClusterTime> tested_until;
+  if (slot.era.id != 0 && tested) tested_until = slot.estimate.span.earliest - kReadMargin;
+  return {std::move(list), slot.doubtful, tested_until};
 }
 
 }  // namespace
 
-std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, SiteId site) {
+ScopeMemory scope_memory_of(const AgentReport& report, const HostMemory& memory) {
+  ScopeMemory bytes{};
+  if (!memory.own_scopes) return bytes;
+  AgentReport doubts{.narrower_doubts = report.narrower_doubts};
+  HostMemory own = memory;
+  Untested untested = report.untested.value_or(Untested{});
+  Room room{bytes};
+  EncoderTo{room}(ScopeNotes{&doubts, &own, &untested});
+  return bytes;
+}
+
+std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, SiteId site,
+                                   uint64_t boot) {
   // Notes of every version begin with these two.
   uint8_t version = 0;
   ClusterId theirs = 0;
   Decoder{left.notes}(version, theirs);
   if (theirs != cluster) return std::nullopt;
 
-  Inheritance inheritance{{left.slot.era, left.slot.baseline.oscillator},
-                          {},
-                          left.slot.doubtful,
-                          servers_in(left.notes),
-                          open_doubt_in(left)};
-  if (const auto notes = decode<AgentNotes>(left.notes))
-    inheritance.untested = notes->report.untested;
-  Decoder{left.memory}(inheritance.published.memory);
+  AgentReport report = decode<AgentNotes>(left.notes).value_or(AgentNotes{}).report;
+  Inheritance inheritance{.published = {left.slot.era, left.slot.baseline.oscillator},
+                          .servers = servers_in(report)};
+  HostMemory& memory = inheritance.published.memory;
+  Decoder{left.memory}(memory);
+  Untested untested = report.untested.value_or(Untested{});
+  for (const Scope scope : kScopes) {
+    untested.since[scope] = in_scope({1, untested.since.cluster(), {}}, scope).from;
+  }
+  if (left.scope_memory) Decoder{*left.scope_memory}(ScopeNotes{&report, &memory, &untested});
+  if (report.untested) inheritance.untested = untested;
   inheritance.published.wall_steps = left.wall_steps;
   // By name, since a site with no server has no id on the page.
   const bool same_scopes = id_of(left.scopes.names[Scope::site]) == site;
-  if (!same_scopes) inheritance.published.memory.disproved = {};
+  if (!same_scopes) memory.disproved = {};
   for (const Scope scope : kScopes) {
     HeldTime& time = inheritance.published.times[scope];
     const Slot slot = left.slots[scope].undelayed();
     if (same_scopes) time.id = left.scopes.ids[scope];
-    if ((!same_scopes && scope != Scope::cluster) || slot.era.id == 0 || slot.era != left.slot.era)
-      continue;
+    if (!same_scopes && scope != Scope::cluster) continue;
+    inheritance.books[scope] = book_in(left, scope, !report.untested, boot);
+    inheritance.open_doubts[scope] = open_doubt(slot.doubtful, report.doubt_in(scope));
+    if (slot.era.id == 0 || (slot.era != left.slot.era && !memory.own_scopes)) continue;
+    if (slot.era != left.slot.era) inheritance.published.own_eras[scope] = slot.era;
     time.estimate = slot.estimate;
     inheritance.slots[scope] = left.slots[scope];
   }

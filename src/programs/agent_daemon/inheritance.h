@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "platform/page/page.h"
+#include "programs/agent_daemon/doubt_book.h"
 #include "protocol/agent/agent.h"
 
 namespace sc {
@@ -13,13 +14,17 @@ namespace sc {
 struct Inheritance {
   Published published;
   PerScope<DelayedSlot> slots;  // of the scopes whose time is in `published`
-  DoubtfulWindow doubtful;
+  PerScope<DoubtBook> books;
   std::vector<Address> servers;
-  std::optional<Doubt> open_doubt;  // if that window has no end yet
+  PerScope<std::optional<Doubt>> open_doubts;  // where the latest window has no end yet
   std::optional<Untested> untested;
 };
 
 // Nothing, if the page was another cluster's. Only the cluster's time comes from another site's.
-std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, SiteId site);
+std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, SiteId site,
+                                   uint64_t boot);
+
+// What the notes have no room for.
+ScopeMemory scope_memory_of(const AgentReport& report, const HostMemory& memory);
 
 }  // namespace sc

@@ -7,11 +7,12 @@ namespace {
 constexpr uint64_t kLastingRounds = 8;
 constexpr uint64_t kRoundsBetweenWarnings = 25;
 
-std::string doubt_text(const Doubt& doubt) {
+std::string doubt_text(const Doubt& doubt, Scope scope) {
   return fmt::format(
-      "this host's clocks jumped by about {} ns; reads from {} to {} ns may have been wrong{}",
+      "this host's clocks jumped by about {} ns; reads from {} to {} ns may have been wrong{}{}",
       doubt.jump.count(), doubt.stamps().earliest.time_since_epoch().count(),
       doubt.stamps().latest.time_since_epoch().count(),
+      PerScope<const char*>{{"", " in its region's scope", " in its site's scope"}}[scope],
       doubt.jump < 0ns ? ". A declared floor that is too high looks the same" : "");
 }
 
@@ -35,10 +36,13 @@ void Narrator::tell_state(const AgentReport& report, std::vector<Line>& lines) {
 std::vector<Narrator::Line> Narrator::news(const AgentReport& report) {
   std::vector<Line> lines;
   const AgentCounts& counts = report.counts;
-  // Every doubtful window gets its line, once its end is known.
-  if (counts.jumps != told_.jumps && report.doubt.until != ClusterTime{kLargestDuration}) {
+  // Every doubtful window gets its line, once its end is known in some scope.
+  for (const Scope scope : kScopes) {
+    const Doubt& doubt = report.doubt_in(scope);
+    if (counts.jumps == told_.jumps || !doubt.any() || doubt.until == ClusterTime{kLargestDuration})
+      continue;
     told_.jumps = counts.jumps;
-    lines.push_back({Level::error, doubt_text(report.doubt)});
+    lines.push_back({Level::error, doubt_text(doubt, scope)});
   }
   tell_state(report, lines);
   if (std::exchange(told_unknown_site_, report.unknown_site) != report.unknown_site &&

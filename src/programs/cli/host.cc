@@ -101,7 +101,9 @@ Result<HostStates> inspect_scopes(const std::string& page) {
     state.span = read_span(page, argument_for(state));
     state.era = slot.era;
     state.doubtful = slot.doubtful;
-    state.doubts = contents.all_doubts().in_scope(scope);
+    state.doubts = contents.all_doubts(scope);
+    // Replies tell only of the cluster's outage.
+    if (own && contents.own_scopes()) state.report.outage = {};
     if (state.now && slot.era.id != 0) state.age = *state.now - slot.estimate.as_of;
   }
   return states;

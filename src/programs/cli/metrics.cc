@@ -70,6 +70,9 @@ void add_scopes(Exposition& out, std::span<const HostState> scopes) {
   };
   out.begin_gauge("scope_readable", "1 while reads succeed in its site's or region's scope.");
   for (const HostState& state : scopes) out.sample(labels(state), state.span ? 1 : 0);
+  out.begin_gauge("scope_syncing", "1 while the agent runs and gets time in that scope.");
+  for (const HostState& state : scopes)
+    out.sample(labels(state), state.span && state.syncing() ? 1 : 0);
   out.begin_gauge("scope_half_width_seconds", "Half the width of a read in that scope.");
   for (const HostState& state : scopes) {
     if (state.span) out.sample(labels(state), in_seconds(state.span->half_width()));
@@ -104,9 +107,22 @@ void serve(const MetricsOptions& options) {
       return worst_scope(all, kPromisedHalfWidth).health(kPromisedHalfWidth);
     }));
   };
+  const auto health_in = [&](Scope scope) {
+    return [&options, scope] {
+      return verdict_reply(
+          inspect_scopes(options.page).and_then([&](const HostStates& all) -> Result<> {
+            const auto found = std::ranges::find(all, scope, &HostState::scope);
+            if (found == all.end()) return fail("this host is in no scope of a {}", name_of(scope));
+            return found->health(kPromisedHalfWidth);
+          }));
+    };
+  };
   const Signals signals{SIGINT, SIGTERM};
   const auto server =
-      or_stop(HttpServer::start(*address, {{"/metrics", metrics}, {"/healthz", health}}));
+      or_stop(HttpServer::start(*address, {{"/metrics", metrics},
+                                           {"/healthz", health},
+                                           {"/healthz/region", health_in(Scope::region)},
+                                           {"/healthz/site", health_in(Scope::site)}}));
   say("serving http://{}/metrics", server->address().text());
   while (!signals.next()) wait_readable(signals.fd(), std::nullopt);
 }

@@ -31,33 +31,52 @@ std::optional<LocalTime> own_shift(std::span<Source> sources, const Ballot& ball
   return since;
 }
 
-void OwnClock::begin_round(const std::optional<Estimate>& held, bool counts) {
+void OwnClock::begin_round(const HeldSpans& held, bool counts) {
   jumped_ = false;
   if (counts && probation_ > 0) --probation_;
-  if (!held) return;
-  confirmed_ = held->span.earliest - kReadMargin;
-  synced_ = held->as_of;
-}
-
-void OwnClock::admit_jump(Duration jump, std::optional<ClusterTime> since, AgentCounts& counts) {
-  if (since) confirmed_ = std::min(confirmed_.value_or(*since), *since - kReadMargin);
-  probation_ = kRoundsOnProbation;
-  if (jumped_) return;
-  jumped_ = doubt_open_ = true;
-  const ClusterTime from = confirmed_.value_or(ClusterTime{});
-  if (!doubt_.any() || from - doubt_.until > kSameDoubt) {
-    doubt_ = {.from = from};
-    least_until_ = {};
+  for (const Scope scope : kScopes | std::views::reverse) {
+    const auto& own = held[scope];
+    if (!own) continue;
+    windows_[scope].confirmed = own->span.earliest - kReadMargin;
+    synced_ = own->as_of;
   }
-  doubt_.from = std::min(doubt_.from, from);
-  doubt_.until = ClusterTime{kLargestDuration};
-  doubt_.add_jump(jump);
-  ++counts.jumps;
 }
 
-void OwnClock::close_doubt(const Estimate& held) {
-  if (std::exchange(doubt_open_, false))
-    doubt_.until = std::max(held.span.latest, least_until_) + kReadMargin;
+void OwnClock::Window::admit_jump(Duration jump) {
+  open = true;
+  const ClusterTime from = confirmed.value_or(ClusterTime{});
+  if (!doubt.any() || from - doubt.until > kSameDoubt) {
+    doubt = {.from = from};
+    least_until = {};
+  }
+  doubt.from = std::min(doubt.from, from);
+  doubt.until = ClusterTime{kLargestDuration};
+  doubt.add_jump(jump);
+}
+
+void OwnClock::admit_jump(Duration jump, const Since& since, AgentCounts& counts) {
+  for (const Scope scope : kScopes) {
+    Window& window = windows_[scope];
+    if (const auto& from = since[scope])
+      window.confirmed = std::min(window.confirmed.value_or(*from), *from - kReadMargin);
+    if (!jumped_ && (window.confirmed || window.had_span)) window.admit_jump(jump);
+  }
+  probation_ = kRoundsOnProbation;
+  if (!std::exchange(jumped_, true)) ++counts.jumps;
+}
+
+void OwnClock::prolong_doubt() {
+  for (Window& window : windows_.all) window.open = window.doubt.any();
+}
+
+void OwnClock::close_doubt(const HeldSpans& held) {
+  for (const Scope scope : kScopes) {
+    Window& window = windows_[scope];
+    const auto& own = held[scope];
+    window.had_span |= own.has_value();
+    if (own && std::exchange(window.open, false))
+      window.doubt.until = std::max(own->span.latest, window.least_until) + kReadMargin;
+  }
 }
 
 }  // namespace sc

@@ -14,42 +14,56 @@ namespace sc {
 // If a server's shift in this round matches another's: when the host's counter last kept step.
 std::optional<LocalTime> own_shift(std::span<Source> sources, const Ballot& ballot);
 
+// A window is kept in each scope's own time, since no fixed distance holds between two scopes.
 class OwnClock {
  public:
+  using Since = PerScope<std::optional<ClusterTime>>;
+
   // The latest window. It only grows until it has an end and a later sync has passed that, so
   // whoever looks after each round sees every window whole.
-  const Doubt& doubt() const { return doubt_; }
+  const Doubt& doubt(Scope scope = Scope::cluster) const { return windows_[scope].doubt; }
   bool jumped() const { return jumped_; }  // in this round
   // It was lately caught and may not be done, so spans yield to any news.
   bool on_probation() const { return probation_ > 0; }
   LocalTime synced() const { return synced_; }  // the last time before this round
 
   // Takes over a window that has no end yet.
-  void resume(const Doubt& open) {
-    doubt_ = open;
-    doubt_open_ = true;
+  void resume(Scope scope, const Doubt& open) {
+    windows_[scope].doubt = open;
+    windows_[scope].open = true;
   }
   // `counts` is false for a round that follows the last too closely to shorten the probation.
-  void begin_round(const std::optional<Estimate>& held, bool counts);
+  void begin_round(const HeldSpans& held, bool counts);
+  // The host is now in another scope of this kind.
+  void leave(Scope scope) { windows_[scope] = {}; }
   void change_oscillator() { synced_ = LocalTime{-kLargestTicks}; }
   // Opens a doubtful window. It begins at the last sync, or at `since` if that is earlier.
-  void admit_jump(Duration jump, std::optional<ClusterTime> since, AgentCounts& counts);
+  void admit_jump(Duration jump, const Since& since, AgentCounts& counts);
   // Programs may have read this, so the open window ends no sooner.
-  void doubt_up_to(ClusterTime read) { least_until_ = std::max(least_until_, read); }
+  void doubt_up_to(Scope scope, ClusterTime read) {
+    windows_[scope].least_until = std::max(windows_[scope].least_until, read);
+  }
   // A span has had to yield, so the window goes on.
-  void prolong_doubt() { doubt_open_ = true; }
-  // The host has a span again, so the window has an end.
-  void close_doubt(const Estimate& held);
+  void prolong_doubt();
+  // The window has an end in each scope in which the host has a span again.
+  void close_doubt(const HeldSpans& held);
 
  private:
-  Doubt doubt_;
-  // Before this, the clocks were sound as far as servers can tell. None until a round has begun
-  // with a span.
-  std::optional<ClusterTime> confirmed_;
-  ClusterTime least_until_;
+  struct Window {
+    Doubt doubt;
+    // Before this, the clocks were sound as far as servers can tell. None until a round has begun
+    // with a span.
+    std::optional<ClusterTime> confirmed;
+    ClusterTime least_until;
+    bool open = false;
+    bool had_span = false;  // or else no program has read in this scope
+
+    void admit_jump(Duration jump);
+  };
+
+  PerScope<Window> windows_;
   LocalTime synced_{-kLargestTicks};
   uint8_t probation_ = 0;  // rounds
-  bool doubt_open_ = false;
   bool jumped_ = false;
 };
 

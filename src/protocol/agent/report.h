@@ -94,12 +94,15 @@ struct Untested {
     void fields(auto& visit) { visit(as_of, span); }
   };
 
-  Era era;
-  bool era_outlived = false;  // a server was still in that era afterwards
+  PerScope<Era> eras;
+  PerScope<bool> era_outlived;  // a server was still in that era afterwards
   PerScope<std::optional<Edges>> scopes;
-  ClusterTime since;  // the lower edge at the last sync before that
+  PerScope<ClusterTime> since;  // the lower edge at the last sync before that
 
-  void fields(auto& visit) { visit(era, era_outlived, scopes, since); }
+  // The rest is in ScopeNotes.
+  void fields(auto& visit) {
+    visit(eras.cluster(), era_outlived.cluster(), scopes, since.cluster());
+  }
 };
 
 // All since the agent started.
@@ -138,6 +141,15 @@ struct AgentReport {
   std::string version;  // of the agent; its daemon fills in this and the next
   KeyStage keys;
   std::optional<Untested> untested;  // for the next agent
+  // `doubt` in the times of its region and its site. The page keeps these in ScopeNotes.
+  std::array<Doubt, 2> narrower_doubts{};
+
+  Doubt& doubt_in(Scope scope) {
+    return scope == Scope::cluster ? doubt : narrower_doubts.at(scope == Scope::site ? 1 : 0);
+  }
+  const Doubt& doubt_in(Scope scope) const {
+    return const_cast<AgentReport&>(*this).doubt_in(scope);
+  }
 
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,

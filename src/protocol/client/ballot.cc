@@ -15,11 +15,11 @@ namespace {
 // the server's queue makes them narrower than its own span, and may cross them. But a new era waits
 // only until no span of the last can be read, so one that is past the limit must bear out no edge
 // that isn't.
-Span remote_vote(const Answer& answer, const HostReply& reply) {
+Span remote_vote(const Answer& answer, const Era& era, const HostReply& reply) {
   const Span edges{answer.earliest_at_reply, answer.latest_at_receipt};
-  const Duration queued = reply.era.rates().cluster_per_tick.most(Duration{reply.queued_ns});
-  if (edges.half_width() + queued / 2 <= reply.era.refuse) return edges;
-  return edges.padded(std::max(queued, 0ns) + 2 * reply.era.refuse);
+  const Duration queued = era.rates().cluster_per_tick.most(Duration{reply.queued_ns});
+  if (edges.half_width() + queued / 2 <= era.refuse) return edges;
+  return edges.padded(std::max(queued, 0ns) + 2 * era.refuse);
 }
 
 // Null if there is none.
@@ -60,7 +60,9 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   const std::optional<VoterId> asked = awaiting(reply.nonce);
   if (!asked && !inquired && !trust_.take_inquiry(reply.nonce)) return std::nullopt;
   const auto before = std::pair{trust_.revision(), scopes_};
-  Receipt receipt{.verdict = trust_.admit(reply, asked ? asked->server : 0, received)};
+  const bool stray = trust_.is_stray(reply);
+  Receipt receipt{.verdict = trust_.admit(reply, asked ? asked->server : 0, received),
+                  .stray = stray && reply.own_scopes};
   // A later roster may have a lower floor, or no longer believe one server. So neither is relied on
   // until its directory has come.
   for (Edition* edition : {&home_, &away_}) {
@@ -76,7 +78,10 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
     if (!directory->servers.empty())
       trust_.on_floor({directory->site, directory->floor, reply.roster_version});
     if (staying && directory->site == site_) trust_.compare(*directory, seeds);
+    if (reply.roster_version >= home_.roster_version || home_.precedes_roster_of(reply))
+      trust_.on_newest(*directory);
   }
+  receipt.verdict = trust_.admit_scopes(reply, receipt.verdict, scopes_);
   Voter* voter = asked ? find_in(voters_, reply.nonce, &Voter::nonce) : nullptr;
   // A server of a nearer site may have taken over the address.
   if (voter != nullptr && reply.server == voter->who.server) {
@@ -130,12 +135,13 @@ void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received
   if (!beats_floor(flight, floor, kReadFloorTolerance)) receipt.floor = floor;
   Vote vote{.who = voter.who, .blank = true};
   for (const Scope scope : kScopes) {
-    const auto& [id, answer, parts] = reply.times[scope];
+    const auto& [id, answer, parts, own_era] = reply.times[scope];
     // A reply to an earlier read may have left before this one began.
-    if (id == 0 || id != scopes_[scope] || (reading_ && (scope != reading_ || !voter.asked)))
+    if (!reply.gives(scope) || id != scopes_[scope] ||
+        (reading_ && (scope != reading_ || !voter.asked)))
       continue;
     const Estimate time =
-        reading_ ? Estimate{.span = remote_vote(answer, reply)}
+        reading_ ? Estimate{.span = remote_vote(answer, reply.era_of(scope), reply)}
                  : learn(answer, voter.sent, received, receipt.floor.value_or(0ns), rates);
     if (!reading_ && time.span.crossed()) return;
     vote.news[scope] = {time, time.span.half_width(), parts};

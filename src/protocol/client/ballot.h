@@ -74,11 +74,12 @@ class Ballot {
     bool of_this_round = true;
   };
   struct Receipt {
-    std::optional<VoterId> who;     // none if the reply is to an inquiry, or its server has gone
-    Verdict verdict{};              // Trust's
-    bool usable = false;            // it has voted, unless no sound clocks could have given it
-    bool revised = false;           // earlier votes were discarded
-    bool listed = false;            // its directory was taken
+    std::optional<VoterId> who;  // none if the reply is to an inquiry, or its server has gone
+    Verdict verdict{};           // Trust's
+    bool stray = false;    // its server lacks a saved change, and is not to be handed cluster time
+    bool usable = false;   // it has voted, unless no sound clocks could have given it
+    bool revised = false;  // earlier votes were discarded
+    bool listed = false;   // its directory was taken
     bool floor_disproved = false;   // just now
     std::optional<Duration> floor;  // that its vote rests on; none if this exchange beat it
   };

@@ -52,6 +52,13 @@ Duration Pool::cost(const Source& source) const {
          possible_floor(trusted_floor_, source.usual_trip) + wait / kTimePerDrift / 2;
 }
 
+// One that another of the site gives.
+bool Pool::lacks_a_scope(const Source& source) const {
+  return source.scopes > 0 && std::ranges::any_of(sources_, [&](const Source& other) {
+           return works(other) && other.scopes > source.scopes;
+         });
+}
+
 // An insertion sort, in which a server passes only those that it clearly beats.
 //
 // Dead servers keep the round trips of better days, and would outrank live ones with queues for
@@ -69,6 +76,8 @@ void Pool::rank() {
   const auto passes = [this](const Source& one, const Source& other) {
     if (one.failed() && other.failed() && dry_rounds_ > 0) return one.sent < other.sent;
     if (hard_pressed_ && (one.misses == 0) != (other.misses == 0)) return one.misses == 0;
+    if (lacks_a_scope(one) != lacks_a_scope(other) && !one.failed() && !other.failed())
+      return lacks_a_scope(other);
     return cost(one) + as_good_ < cost(other);
   };
   for (auto next = sources_.begin(); next != sources_.end(); ++next) {
@@ -131,9 +140,12 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   if (!gave_time) return rebooted;
   note_trip(source, last_trip_);
   trusted_floor_ = ballot.trust().floor(floor());
-  source.half_width = reply.half_width(round_trip, trusted_floor_);
+  source.lead = reply.lead();
+  source.scopes = std::ranges::count_if(
+      kScopes, [&](Scope scope) { return reply.own_scopes && reply.readable(scope); });
+  source.half_width = reply.half_width(round_trip, trusted_floor_, source.lead);
   basis_ = reply.times.cluster().answer.basis;
-  const WidthParts parts = reply.times.cluster().parts.unpacked();
+  const WidthParts parts = reply.times[source.lead].parts.unpacked();
   // A takeover widens all servers alike, and must not make those that weren't asked look better.
   passing_ = source.steered ? parts.frame_age + parts.takeover : 0ns;
   source.own_width = std::max(parts.total() - passing_, 0ns);
@@ -169,7 +181,7 @@ ServerId Pool::missed() const {
 
 // A third takes turns with the best two if luck could make up for what it lacks.
 size_t Pool::favourites() const {
-  const bool third = sources_.size() >= kMostFavourites &&
+  const bool third = sources_.size() >= kMostFavourites && !lacks_a_scope(sources_[2]) &&
                      cost(sources_[2]) <= cost(sources_[1]) + luck() / 2 + as_good_;
   return third ? kMostFavourites : std::min<size_t>(sources_.size(), 2);
 }
@@ -211,6 +223,7 @@ bool Pool::has_untried_betters(const Ballot& ballot) const {
 }
 
 bool Pool::promising(const Source& source) const {
+  if (lacks_a_scope(source)) return false;
   return source.server.anchor || pace() > 0ns || cost(source) <= half_width() + luck() + kAsGood;
 }
 
@@ -318,6 +331,11 @@ size_t Pool::paced(LocalTime since) const {
   return std::ranges::count_if(sources_, [since](const Source& source) {
     return source.pace_us > 0 && source.heard > since;
   });
+}
+
+Scope Pool::lead() const {
+  const auto best = std::ranges::find_if(sources_, works);
+  return best == sources_.end() ? Scope::cluster : best->lead;
 }
 
 Duration Pool::usual_trip() const {

@@ -19,39 +19,93 @@ bool passed(Duration length, LocalTime since, LocalTime now) {
 
 }  // namespace
 
-void Trust::resume(const HostMemory& memory, const Era& era, LocalTime now) {
+void Trust::resume(const HostMemory& memory, const PerScope<Era>& eras,
+                   const PerScope<ScopeId>& ids, LocalTime now) {
   memory_ = memory;
-  era_ = era;
-  rates_ = era.rates();
-  ready_ = era.id != 0;
+  eras_ = eras;
+  ids_ = ids;
+  rates_ = loosest_rates(eras);
+  ready_ = eras != PerScope<Era>{};
   confirmed_ = now;
   if (memory.disproved.site != 0) floors_ = {{memory.disproved, FloorTrial::lost()}};
 }
 
+// Its scopes' voters see to it that replaced servers stop, whatever the roster says. But its floor
+// and its word that one server is believed may be outdated, so its directory serves only a host
+// that has none.
+HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) const {
+  HostReply rest{.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
+  if (!reply.own_scopes) return rest;
+  if (!compared_ && reply.directory && reply.directory->home_servers == memory_.home_servers) {
+    rest.directory = reply.directory;
+    rest.directory->floor = 0ns;
+    rest.directory->unmasked = false;
+  }
+  if (asked != reply.server || listed_servers_ != memory_.home_servers) return rest;
+  rest.own_scopes = true;
+  for (const Scope scope : {Scope::region, Scope::site}) {
+    if (!reply.gives(scope)) continue;
+    rest.times[scope] = reply.times[scope];
+    rest.times[scope].own_era = reply.era_of(scope);
+  }
+  rest.pace_us = reply.pace_us;
+  rest.replied = reply.replied;
+  rest.queued_ns = reply.queued_ns;
+  return rest;
+}
+
 Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
-  if (reply.changes.held < memory_.saved_changes) {
-    reply = {.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
+  if (is_stray(reply)) {
+    reply = what_a_stray_may_say(reply, asked);
     return Verdict::not_member;
   }
   confirmed_ = now;
   revision_ += reply.changes.saved > memory_.saved_changes ? 1 : 0;
   memory_.saved_changes = std::max(memory_.saved_changes, reply.changes.saved);
   memory_.heard.add({reply.changes.saved, reply.offer == Offer::time ? reply.changes.epoch : 0});
+  memory_.own_scopes |= reply.own_scopes;
   // Another server may have taken over the address, and must not get a second vote.
-  if (reply.offer == Offer::not_member || (asked != 0 && reply.server != asked))
-    return Verdict::not_member;
+  if (asked == 0 || reply.server == asked) return admit_cluster(reply);
+  reply.own_scopes = false;
+  return Verdict::not_member;
+}
+
+Verdict Trust::admit_cluster(const HostReply& reply) {
+  if (reply.offer == Offer::not_member) return Verdict::not_member;
   if (reply.offer == Offer::no_time) return Verdict::no_time;
   // An era that began on old disks ends when a server turns up with a change that they lacked.
-  const bool era_strayed = memory_.era == era_.id && memory_.era_changes < reply.changes.saved;
-  if (reply.era.id < era_.id && !era_strayed) return Verdict::old_era;
-  if (reply.era.id != era_.id) {
-    era_ = reply.era;
-    rates_ = era_.rates();
-    ++revision_;
+  const bool era_strayed = memory_.era == era().id && memory_.era_changes < reply.changes.saved;
+  if (reply.era.id < era().id && !era_strayed) return Verdict::old_era;
+  if (reply.era.id != era().id) {
+    memory_.own_scopes = reply.own_scopes;
+    if (!reply.own_scopes || era().id > reply.era.id) eras_ = {};
+    enter(Scope::cluster, reply.era);
   }
   memory_.era = reply.era.id;
   memory_.era_changes = reply.changes.held;
   return Verdict::used;
+}
+
+Verdict Trust::admit_scopes(HostReply& reply, Verdict verdict, const PerScope<ScopeId>& scopes) {
+  if (verdict != Verdict::used && !reply.own_scopes) return verdict;
+  bool counts = false;
+  for (const Scope scope : {Scope::region, Scope::site}) {
+    if (!reply.gives(scope) || reply.times[scope].id != scopes[scope]) continue;
+    if (std::exchange(ids_[scope], scopes[scope]) != scopes[scope]) eras_[scope] = {};
+    const Era told = reply.era_of(scope);
+    if (told.id > era(scope).id) enter(scope, told);
+    if (told.id < era(scope).id) reply.times[scope] = {};
+    counts |= reply.gives(scope);
+  }
+  if (verdict == Verdict::used || !counts) return verdict;
+  if (verdict == Verdict::old_era) reply.withdraw_cluster_time();
+  return Verdict::used;
+}
+
+// No vote can be of an earlier era in a scope that has had none.
+void Trust::enter(Scope scope, const Era& era) {
+  revision_ += std::exchange(eras_[scope], era).id != 0 || scope == Scope::cluster ? 1 : 0;
+  rates_ = loosest_rates(eras_);
 }
 
 void Trust::expire(LocalTime now, Duration after) {
@@ -72,6 +126,7 @@ void Trust::compare(const Directory& directory, std::span<const Address> seeds) 
     strangers_.push_back(known != before.end() ? *known : Stranger{{seed}});
   }
   compared_ = true;
+  listed_servers_ = directory.home_servers;
   check_ready();
 }
 
@@ -120,7 +175,7 @@ void Trust::ask_seeds_again() {
 
 bool Trust::disproves(const ListedFloor& listed, const HostReply& reply, LocalTime sent,
                       LocalTime heard) {
-  if (listed.floor == 0ns || era_.id == 0) return false;  // the era has the drift bound
+  if (listed.floor == 0ns || eras_ == PerScope<Era>{}) return false;  // an era has the drift bound
   auto found =
       std::ranges::find(floors_, listed.site, [](const Floor& one) { return one.listed.site; });
   if (found == floors_.end()) found = floors_.insert(found, {listed});

@@ -8,6 +8,10 @@
 // 3. the seeds outside the roster have had their say, since a stray's roster omits the servers that
 //    would expose it; and
 // 4. it is not narrowed by a floor that the host's own round trips have disproved.
+//
+// Where scopes have their own steerers, the first two rules go by scope. A stray that a directory
+// lists still gives its region's and its site's time, unless the host knows that its site has got
+// other servers since.
 
 #include <optional>
 #include <span>
@@ -38,6 +42,9 @@ struct HostMemory {
   uint64_t era = 0;            // of the last server that gave time; 0: none has
   uint64_t era_changes = 0;    // those that it held
   ListedFloor disproved;
+  // The page keeps these two apart; see ScopeNotes.
+  bool own_scopes = false;    // as in Service
+  uint32_t home_servers = 0;  // as in the last directory that was taken from no stray
 
   bool operator==(const HostMemory&) const = default;
   void fields(auto& visit) { visit(heard, saved_changes, era, era_changes, disproved); }
@@ -54,13 +61,14 @@ struct Inquiry {
 class Trust {
  public:
   const HostMemory& memory() const { return memory_; }
-  const Era& era() const { return era_; }
-  const Rates& rates() const { return rates_; }
+  const Era& era(Scope scope = Scope::cluster) const { return eras_[scope]; }
+  const Rates& rates() const { return rates_; }  // they hold in every scope
   // Rises whenever replies that were admitted earlier may no longer count.
   uint32_t revision() const { return revision_; }
 
-  // `era` is that of a span that is still held, if there is one.
-  void resume(const HostMemory& memory, const Era& era, LocalTime now);
+  // `eras` are those of the spans that are still held, in the scopes `ids`.
+  void resume(const HostMemory& memory, const PerScope<Era>& eras, const PerScope<ScopeId>& ids,
+              LocalTime now);
   // Forgets the saved changes if no server that holds them has replied for `after`, or a cluster
   // that was restored whole would never be believed. No span from before may still be readable.
   void expire(LocalTime now, Duration after);
@@ -92,11 +100,20 @@ class Trust {
     FloorTrial trial;
   };
 
+  bool is_stray(const HostReply& reply) const { return reply.changes.held < memory_.saved_changes; }
   // Rules 1 and 2: `used` if the reply's time counts. `asked` is the server that should have sent
   // it, or 0 for any. A stray's reply is emptied, so that nothing else can be learnt from it.
   Verdict admit(HostReply& reply, ServerId asked, LocalTime now);
+  // The same for a region and a site, once the reply's directory has said what `scopes` the host is
+  // in. It takes out of the reply each answer that doesn't count.
+  Verdict admit_scopes(HostReply& reply, Verdict verdict, const PerScope<ScopeId>& scopes);
+  HostReply what_a_stray_may_say(const HostReply& reply, ServerId asked) const;
+  Verdict admit_cluster(const HostReply& reply);
+  void enter(Scope scope, const Era& era);
   // `directory` lists the host's own site, and is the one in use.
   void compare(const Directory& directory, std::span<const Address> seeds);
+  // `directory` is the newest, of any site.
+  void on_newest(const Directory& directory) { memory_.home_servers = directory.home_servers; }
   // Whether the nonce is that of an inquiry, which is then answered.
   bool take_inquiry(uint64_t nonce);
   // Rule 4. True if this exchange took less than the two floors, which were in use until now.
@@ -108,12 +125,14 @@ class Trust {
   void remember_floors();
 
   HostMemory memory_;
-  Era era_;
+  PerScope<Era> eras_;
+  PerScope<ScopeId> ids_;  // of the scopes that those are of
   Rates rates_;
   LocalTime confirmed_;  // when a server that is no stray last replied
   LocalTime inquired_;
   std::vector<Floor> floors_;
   std::vector<Stranger> strangers_;
+  uint32_t listed_servers_ = 0;  // `home_servers` of the directory of its site that is in use
   uint32_t revision_ = 0;
   uint32_t tries_ = 0;
   bool ready_ = false;

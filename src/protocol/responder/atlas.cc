@@ -31,12 +31,16 @@ Atlas::Atlas(std::shared_ptr<const Roster> roster, std::vector<ServerId> anchors
   for (Site& site : sites_) site.region = roster_->settings.scopes_of(site.id)[Scope::region];
 }
 
-uint32_t Atlas::anchors_digest(SiteId site) const {
+uint32_t Atlas::digest_of(const Site& site, bool only_anchors) {
   uint64_t digest = 0;
-  const auto found = std::ranges::find(sites_, site, &Site::id);
-  if (found == sites_.end()) return 0;
-  for (const Entry& entry : found->servers) digest += entry.anchor ? Random{entry.id}() : 0;
+  for (const Entry& entry : site.servers)
+    digest += entry.anchor || !only_anchors ? Random{entry.id}() : 0;
   return static_cast<uint32_t>(digest);
+}
+
+uint32_t Atlas::anchors_digest(SiteId site) const {
+  const auto found = std::ranges::find(sites_, site, &Site::id);
+  return found == sites_.end() ? 0 : digest_of(*found, /*only_anchors=*/true);
 }
 
 // Rendezvous hashing: the servers that score lowest for this draw.
@@ -85,6 +89,8 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
     }
     if (site.id == hosts_site) {
       directory.site_scope = true;
+      if (roster_->settings.feature_level >= kOwnScopesLevel)
+        directory.home_servers = digest_of(site, /*only_anchors=*/false);
       continue;
     }
     const bool favoured =

@@ -38,6 +38,7 @@ class Atlas {
   };
 
   static std::vector<const Entry*> drawn(const Site& site, uint64_t draw, size_t most);
+  static uint32_t digest_of(const Site& site, bool only_anchors);
   void sort_sites_by_floor(SiteId from);
 
   std::shared_ptr<const Roster> roster_;

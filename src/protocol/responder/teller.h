@@ -2,6 +2,8 @@
 
 // The time in a server's reply to a host, and whether it may give any.
 
+#include <utility>
+
 #include "common/time/wall_steps.h"
 #include "protocol/sync/messages.h"
 #include "protocol/sync/service.h"
@@ -17,25 +19,29 @@ class Teller {
   void tell(const Service& service, bool anchor, LocalTime received, const Instant& now,
             HostReply& reply) {
     reply.offer = service.member ? Offer::no_time : Offer::not_member;
-    const bool same_oscillator = service.oscillator == now.oscillator;
-    if (!service.member || !service.times.cluster().estimate || service.era.id == 0 ||
-        !same_oscillator || in_doubt(service))
-      return;
-    if (service.era != era_) {
-      era_ = service.era;
-      rates_ = era_.rates();
+    reply.own_scopes = service.own_scopes;
+    if (service.oscillator != now.oscillator || in_doubt(service)) return;
+    if (service.member && service.times.cluster().estimate && service.era.id != 0) {
+      reply.offer = Offer::time;
+      reply.era = service.era;
+      reply.utc = service.utc;
     }
-    reply.offer = Offer::time;
-    reply.era = service.era;
-    reply.utc = service.utc;
     for (const Scope scope : kScopes) {
       const ScopeTime& time = service.times[scope];
-      if (!time.estimate) continue;
+      const bool by_itself =
+          service.own_scopes && scope != Scope::cluster && (service.member || time.sure);
+      const Era era = service.era_of(scope);
+      if (!time.estimate || era.id == 0 ||
+          !(by_itself || (reply.offer == Offer::time && era == reply.era)))
+        continue;
+      if (std::exchange(eras_[scope], era) != era) rates_[scope] = era.rates();
+      const Rates& rates = rates_[scope];
       WidthParts parts = time.parts;
       (anchor ? parts.frame_age : parts.poll_age) +=
-          time.estimate->at(now.ticks, rates_).half_width() - parts.total();
-      reply.times[scope] = {time.id, answer(*time.estimate, received, now.ticks, rates_),
+          time.estimate->at(now.ticks, rates).half_width() - parts.total();
+      reply.times[scope] = {time.id, answer(*time.estimate, received, now.ticks, rates),
                             PackedParts::of(parts)};
+      if (era != reply.era) reply.times[scope].own_era = era;
     }
   }
 
@@ -45,8 +51,8 @@ class Teller {
     return service.wall_steps && lost_time(*service.wall_steps, wall_steps_) > 0ns;
   }
 
-  Era era_;
-  Rates rates_;  // they take far longer to make than a reply does
+  PerScope<Era> eras_;
+  PerScope<Rates> rates_;  // they take far longer to make than a reply does
   Duration wall_steps_{};
 };
 

@@ -13,12 +13,13 @@ static_assert(kCommonAt == kLeaseAgeAt + sizeof(LeaseAge) && kLeasedMacCovers >=
 HostReply aged(HostReply reply, const LeaseAge& age) {
   const Duration least{age.least_ns};
   const Duration most{age.most_ns};
-  const RateRange rate = reply.era.rates().cluster_per_tick;
+  const RateRange usual = reply.era.rates().cluster_per_tick;
   reply.replied.ticks += least;
   reply.aim_ns = reply.queued_ns;
   reply.queued_ns = static_cast<int32_t>((least - most).count());
   for (ScopeAnswer& time : reply.times.all) {
     if (time.id == 0) continue;
+    const RateRange rate = time.own_era ? time.own_era->rates().cluster_per_tick : usual;
     time.answer.earliest_at_reply += rate.least(least);
     time.answer.latest_at_receipt += rate.most(most);
   }

@@ -1,0 +1,49 @@
+#include "programs/agent_daemon/doubt_book.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/time/delay.h"
+
+namespace sc {
+
+DoubtBook::DoubtBook(DoubtList list, const DoubtfulWindow& latest,
+                     std::optional<ClusterTime> tested_until)
+    : list_(std::move(list)), inherited_(latest), tested_until_(tested_until) {
+  list_.add_if_ended(latest);
+}
+
+DoubtfulWindow DoubtBook::latest(const Doubt& doubt, uint64_t jumps, const Era& era) const {
+  if (!doubt.any()) return inherited_;
+  const Span span = delayed(doubt.stamps(), era.rates());
+  return {inherited_.count + jumps, span.earliest,
+          std::min(span.latest, ClusterTime{kLargestDuration})};
+}
+
+DoubtBook DoubtBook::in_scope(Scope scope) const {
+  const auto around = [scope](ClusterTime time) { return sc::in_scope({1, time, time}, scope); };
+  DoubtBook book(list_.in_scope(scope), sc::in_scope(inherited_, scope), std::nullopt);
+  if (tested_until_) book.tested_until_ = around(*tested_until_).from;
+  if (gap_) book.gap_ = Gap{around(gap_->complete_since).to, around(gap_->from).from};
+  return book;
+}
+
+// No sync can test the reads that were made by a span which is lost, and memory that was restored
+// lacks the windows since its image. So the list is not complete until a window covers that time.
+void DoubtBook::begin_gap() {
+  const auto since = std::exchange(list_.complete_since, std::nullopt);
+  if (since && tested_until_) gap_ = Gap{*since, *tested_until_};
+}
+
+void DoubtBook::note(const DoubtfulWindow& latest, const std::optional<Span>& span, bool tested) {
+  list_.add_if_ended(latest);
+  if (!span) return;
+  if (const auto gap = std::exchange(gap_, std::nullopt)) {
+    list_.add({std::min(gap->from, span->earliest), span->latest});
+    list_.complete_since = gap->complete_since;
+  }
+  if (!list_.complete_since) list_.complete_since = span->earliest;
+  if (tested) tested_until_ = span->earliest;
+}
+
+}  // namespace sc
