@@ -28,6 +28,9 @@ public final class JavaBench {
       time("`now`", () -> clock.now().latestNs());
       time("`nowUtc`", () -> clock.nowUtc().latestNs());
       time("`nextId`", () -> clock.nextId().timeNs());
+      spanclock.IdWriter writer = clock.newWriter();
+      time("`begin` and `end`", () -> { writer.end(writer.begin()); return 0; });
+      time("`watermark`", writer::watermark);
       time("`nextIds`, for 1", () -> { clock.nextIds(pair); return pair[0]; });
       time("`nextIds`, for 16", () -> { clock.nextIds(batch); return batch[0]; });
     }

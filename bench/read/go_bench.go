@@ -30,5 +30,11 @@ func main() {
 	row("`Now`", func() error { _, err := clock.Now(); return err })
 	row("`NowUTC`", func() error { _, err := clock.NowUTC(); return err })
 	row("`Next`", func() error { _, err := ids.Next(); return err })
+	writer, err := clock.NewWriter()
+	if err != nil {
+		panic(err)
+	}
+	row("`Begin` and `End`", func() error { id, _, _ := writer.Begin(0); return writer.End(id) })
+	row("`Watermark`", func() error { _, err := writer.Watermark(); return err })
 	row("`Fill`, for 16", func() error { return ids.Fill(batch) })
 }

@@ -24,5 +24,8 @@ fn main() -> Result<(), spanclock::Error> {
     time("`now_utc`", || clock.now_utc().unwrap());
     time("`next_id`", || clock.next_id().unwrap());
     time("`fill_ids`, for 16", || clock.fill_ids(&mut batch).unwrap());
+    let writer = spanclock::Writer::new(&clock)?;
+    time("`begin` and `end`", || writer.end(writer.begin().unwrap()).unwrap());
+    time("`watermark`", || writer.watermark().unwrap());
     Ok(())
 }

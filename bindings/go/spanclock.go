@@ -102,6 +102,7 @@ func toPath(path string) *C.char {
 type Clock struct {
 	handle *C.spanclock
 	waits  waits
+	fake   bool
 }
 
 // Open takes "" for $SPANCLOCK_PAGE, or else /run/spanclock/page. The page may come later.

@@ -101,6 +101,9 @@ func (c *Clock) WaitReady(ctx context.Context) error { return c.WaitPast(ctx, ma
 // WaitPast is commit wait: it returns nil once t is certainly past. It rides out refusals until
 // the context ends. All of a clock's waits share one thread.
 func (c *Clock) WaitPast(ctx context.Context, t Time) error {
+	if c.fake {
+		return c.waitOnFake(ctx, t)
+	}
 	g, tag, err := c.join(t)
 	if g == nil {
 		return err

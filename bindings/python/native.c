@@ -7,6 +7,7 @@
 
 static const char kClock[] = "spanclock.Clock";
 static const char kQueue[] = "spanclock.Queue";
+static const char kWriter[] = "spanclock.Writer";
 static const char kRemote[] = "spanclock.RemoteClock";
 
 /* From `bind`: two named tuples, the function that makes an exception from a code and a text, and
@@ -325,10 +326,15 @@ static PyObject* queue_shutdown(PyObject* Py_UNUSED(module), PyObject* handle) {
   Py_RETURN_NONE;
 }
 
-static PyObject* set_limit(PyObject* module, PyObject* arguments) {
+static PyObject* change_with(PyObject* module, int (*change)(spanclock*, int64_t),
+                             PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock* clock = handle_and(arguments, kClock, numbers);
-  return clock == NULL ? NULL : none_or_raise(module, spanclock_set_limit(clock, numbers[0]));
+  return clock == NULL ? NULL : none_or_raise(module, change(clock, numbers[0]));
+}
+
+static PyObject* set_limit(PyObject* module, PyObject* arguments) {
+  return change_with(module, spanclock_set_limit, arguments);
 }
 
 static PyObject* doubtful(PyObject* module, PyObject* handle) {
@@ -337,6 +343,89 @@ static PyObject* doubtful(PyObject* module, PyObject* handle) {
   spanclock_doubt doubt = {0, {0, 0}};
   PyObject* window = span_or_raise(module, spanclock_doubtful(clock, &doubt), &doubt.window);
   return Py_BuildValue("KN", (unsigned long long)doubt.count, window);
+}
+
+/* A writer's capsule holds a reference to its clock's. */
+static void close_writer(PyObject* capsule) {
+  spanclock_writer_close(unwrap(capsule, kWriter));
+  Py_DecRef(PyCapsule_GetContext(capsule));
+}
+
+static PyObject* open_writer(PyObject* module, PyObject* handle) {
+  spanclock* clock = unwrap(handle, kClock);
+  if (clock == NULL) return NULL;
+  spanclock_writer* writer = NULL;
+  const int error = spanclock_writer_open(clock, &writer);
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
+  PyObject* capsule = PyCapsule_New(writer, kWriter, close_writer);
+  if (capsule != NULL && PyCapsule_SetContext(capsule, handle) == 0) Py_IncRef(handle);
+  return capsule;
+}
+
+static PyObject* writer_begin(PyObject* module, PyObject* handle) {
+  spanclock_writer* writer = unwrap(handle, kWriter);
+  spanclock_id id;
+  return writer == NULL ? NULL
+                        : id_or_raise(module, spanclock_writer_begin(writer, 0, &id, NULL), &id);
+}
+
+static PyObject* writer_begin_span(PyObject* module, PyObject* handle) {
+  spanclock_writer* writer = unwrap(handle, kWriter);
+  if (writer == NULL) return NULL;
+  spanclock_id id;
+  spanclock_span span;
+  const int error = spanclock_writer_begin(writer, 0, &id, &span);
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
+  return Py_BuildValue("NN", id_or_raise(module, error, &id), span_or_raise(module, error, &span));
+}
+
+static PyObject* writer_end(PyObject* module, PyObject* arguments) {
+  long long numbers[2] = {0, 0};
+  spanclock_writer* writer = handle_and(arguments, kWriter, numbers);
+  const spanclock_id id = {numbers[0], numbers[1]};
+  return writer == NULL ? NULL : none_or_raise(module, spanclock_writer_end(writer, id));
+}
+
+static PyObject* writer_watermark(PyObject* module, PyObject* handle) {
+  spanclock_writer* writer = unwrap(handle, kWriter);
+  if (writer == NULL) return NULL;
+  int64_t mark = 0;
+  const int error = spanclock_writer_watermark(writer, &mark);
+  return error != SPANCLOCK_OK ? raise_error(module, error) : PyLong_FromLongLong(mark);
+}
+
+static PyObject* open_fake(PyObject* module, PyObject* arguments) {
+  long long numbers[2] = {0, 0};
+  if (!PyArg_ParseTuple(arguments, "LL", &numbers[0], &numbers[1])) return NULL;
+  spanclock* clock = NULL;
+  const int error = spanclock_open_fake(numbers[0], numbers[1], &clock);
+  return error != SPANCLOCK_OK ? raise_error(module, error)
+                               : PyCapsule_New(clock, kClock, close_clock);
+}
+
+static PyObject* fake_set(PyObject* module, PyObject* arguments) {
+  return change_with(module, spanclock_fake_set, arguments);
+}
+
+static PyObject* fake_advance(PyObject* module, PyObject* arguments) {
+  return change_with(module, spanclock_fake_advance, arguments);
+}
+
+static PyObject* fake_widen(PyObject* module, PyObject* arguments) {
+  return change_with(module, spanclock_fake_widen, arguments);
+}
+
+static PyObject* fake_refuse(PyObject* module, PyObject* arguments) {
+  PyObject* handle = NULL;
+  int error = 0;
+  spanclock* clock =
+      PyArg_ParseTuple(arguments, "Oi", &handle, &error) ? unwrap(handle, kClock) : NULL;
+  return clock == NULL ? NULL : none_or_raise(module, spanclock_fake_refuse(clock, error));
+}
+
+static PyObject* fake_begin_era(PyObject* module, PyObject* handle) {
+  spanclock* clock = unwrap(handle, kClock);
+  return clock == NULL ? NULL : none_or_raise(module, spanclock_fake_begin_era(clock));
 }
 
 static PyObject* open_remote(PyObject* module, PyObject* arguments) {
@@ -402,6 +491,17 @@ static PyMethodDef methods[] = {
     {"queue_shutdown", queue_shutdown, METH_O, NULL},
     {"set_limit", set_limit, METH_VARARGS, NULL},
     {"doubtful", doubtful, METH_O, NULL},
+    {"open_writer", open_writer, METH_O, NULL},
+    {"writer_begin", writer_begin, METH_O, NULL},
+    {"writer_begin_span", writer_begin_span, METH_O, NULL},
+    {"writer_end", writer_end, METH_VARARGS, NULL},
+    {"writer_watermark", writer_watermark, METH_O, NULL},
+    {"open_fake", open_fake, METH_VARARGS, NULL},
+    {"fake_set", fake_set, METH_VARARGS, NULL},
+    {"fake_advance", fake_advance, METH_VARARGS, NULL},
+    {"fake_widen", fake_widen, METH_VARARGS, NULL},
+    {"fake_refuse", fake_refuse, METH_VARARGS, NULL},
+    {"fake_begin_era", fake_begin_era, METH_O, NULL},
     {"open_remote", open_remote, METH_VARARGS, NULL},
     {"remote_read", remote_read, METH_VARARGS, NULL},
     {"remote_now_utc", remote_now_utc, METH_VARARGS, NULL},

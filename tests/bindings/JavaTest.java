@@ -262,6 +262,27 @@ public final class JavaTest {
     }
   }
 
+  static void aWriterAndAWaitFollowAFakeClock() {
+    FakeClock fake = new FakeClock(1000, Duration.ofNanos(5));
+    IdWriter writer = fake.clock().newWriter();
+    fake.widen(Duration.ofNanos(10));
+    Id id = writer.begin();
+    CompletableFuture<Void> past = fake.clock().whenPast(id.timeNs());
+    fake.advance(Duration.ofNanos(21));
+    past.orTimeout(30, TimeUnit.SECONDS).join();
+    assert writer.watermark() == 1009;
+    writer.end(id);
+    assert reason(() -> writer.end(id)) == Reason.ARGUMENT;
+    fake.set(2000);
+    assert writer.watermark() == 1989;
+    fake.beginEra();
+    assert fake.clock().read().timescale().era() == 2;
+    fake.refuse(Reason.CLOCK_BREAK);
+    assert reason(writer::watermark) == Reason.CLOCK_BREAK;
+    fake.close();
+    thrown(IllegalStateException.class, writer::watermark);
+  }
+
   public static void main(String[] arguments) throws Exception {
     if (!JavaTest.class.desiredAssertionStatus()) throw new AssertionError("run it with -ea");
     Path folder = Files.createDirectory(Path.of("empty"));
@@ -281,6 +302,8 @@ public final class JavaTest {
     }
     cancelledFuturesMakeRoomAndAnActionMayClose();
     anErrorEndsTheFuturesButNotTheClock(folder);
+    aWriterAndAWaitFollowAFakeClock();
+    aWriterAndAWaitFollowAFakeClock(); // the first one's ids must not raise these
     idsHaveTextAndUuids();
     aCloseEndsOtherThreadsCalls();
     errorsAreNamed(folder);

@@ -228,5 +228,25 @@ class Live(unittest.TestCase):
         self.assertEqual(os.waitpid(child, 0)[1], 0)
 
 
+class Fake(unittest.TestCase):
+    def test_a_writer_and_a_wait_follow_it(self) -> None:
+        with spanclock.FakeClock(1000, 5) as clock, spanclock.Writer(clock) as writer:
+            clock.widen(10)
+            stamp, span = writer.begin_span()
+            self.assertEqual(span, (990, 1010))
+            threading.Timer(0.02, clock.advance, [21]).start()
+            asyncio.run(asyncio.wait_for(clock.wait_past_async(stamp.time_ns), 30))
+            self.assertEqual(writer.watermark(), 1009)
+            writer.end(stamp)
+            self.assertRaises(spanclock.InvalidArgument, writer.end, stamp)
+            self.assertEqual(writer.watermark(), 1010)
+            clock.set(2000)
+            self.assertEqual(writer.begin().time_ns, 2010)
+            clock.begin_era()
+            self.assertEqual(clock.read().timescale, "0000000000000000/2/fake")
+            clock.refuse()
+            self.assertRaises(spanclock.Refused, writer.watermark)
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -208,3 +208,24 @@ fn utc_is_that_of_the_reference() {
         assert!(utc.half_width() <= Duration::from_millis(250));
     }
 }
+
+#[test]
+fn a_writer_and_a_wait_follow_a_fake_clock() -> Result<(), Error> {
+    let fake = spanclock::FakeClock::new(1000, Duration::from_nanos(5))?;
+    let writer = spanclock::Writer::new(&fake.clock)?;
+    fake.widen(Duration::from_nanos(10))?;
+    let id = writer.begin()?;
+    assert_eq!(fake.clock.wait_past(id.time_ns(), Some(Duration::ZERO)), Err(Error::TIMEOUT));
+    fake.advance(Duration::from_nanos(21))?;
+    fake.clock.wait_past(id.time_ns(), Some(LONG))?;
+    assert_eq!(writer.watermark(), Ok(1009));
+    writer.end(id)?;
+    assert_eq!(writer.end(id), Err(Error::ARGUMENT));
+    fake.set(2000)?;
+    assert_eq!(writer.watermark(), Ok(1989));
+    fake.begin_era()?;
+    assert_eq!(fake.clock.read()?.timescale.era, 2);
+    fake.refuse(Some(Error::CLOCK_BREAK))?;
+    assert_eq!(writer.watermark(), Err(Error::CLOCK_BREAK));
+    Ok(())
+}

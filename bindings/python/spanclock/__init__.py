@@ -24,8 +24,8 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
     from uuid import UUID
 
-__all__ = ["Clock", "Doubt", "Error", "Id", "InvalidArgument", "Reading", "Refused", "RemoteClock",
-           "Scope", "Span", "Timeout", "Utc"]
+__all__ = ["Clock", "Doubt", "Error", "FakeClock", "Id", "InvalidArgument", "Reading", "Refused",
+           "RemoteClock", "Scope", "Span", "Timeout", "Utc", "Writer"]
 
 # A wait returns to Python this often, so that it can be interrupted.
 _SLICE_S = 0.05
@@ -34,6 +34,7 @@ _SLICE_S = 0.05
 _REMOTE_SLICE_S = 3.0
 # The codes in spanclock.h of NOT_SYNCED, TOO_WIDE, CLOCK_BREAK, NO_PAGE and NO_UTC, and of others.
 _REFUSALS = (1, 2, 3, 5, 16)
+_NOT_SYNCED = 1
 _TIMEOUT = 4
 _ARGUMENT = 10
 _CONFIG = 12
@@ -229,7 +230,10 @@ class Clock(_Handle):
         `scope` is "cluster", which is the default, "site", or the name of this host's region.
         Reads are refused past a half-width of `limit_ns`, as well as past the cluster's limit.
         """
-        self._handle = _native.open_clock(_path(page), scope)
+        self._adopt(_native.open_clock(_path(page), scope), limit_ns)
+
+    def _adopt(self, handle: object, limit_ns: int | None) -> None:
+        self._handle = handle
         # By their loops' ids, which can't be reused while they live.
         self._waits: weakref.WeakValueDictionary[int, _Waits] = weakref.WeakValueDictionary()
         if limit_ns is not None:
@@ -327,6 +331,54 @@ class Clock(_Handle):
         """The latest window in which this host's reads may have been wrong, if there was one."""
         doubt = Doubt(*_native.doubtful(self._handle))
         return doubt if doubt.times else None
+
+
+class FakeClock(Clock):
+    """For tests. It needs no agent, and moves only when it is told to."""
+
+    def __init__(self, time_ns: int, half_width_ns: int, *, limit_ns: int | None = None) -> None:
+        self._adopt(_native.open_fake(time_ns, half_width_ns), limit_ns)
+
+    def set(self, time_ns: int) -> None:
+        """It may go back."""
+        _native.fake_set(self._handle, time_ns)
+
+    def advance(self, by_ns: int) -> None:
+        _native.fake_advance(self._handle, by_ns)
+
+    def widen(self, half_width_ns: int) -> None:
+        """Sets the half-width, so it narrows too."""
+        _native.fake_widen(self._handle, half_width_ns)
+
+    def refuse(self, code: int | None = _NOT_SYNCED) -> None:
+        """Reads raise the error with that code, until it is None."""
+        _native.fake_refuse(self._handle, code or 0)
+
+    def begin_era(self) -> None:
+        """Changes the timescale, and leaves the time as it is."""
+        _native.fake_begin_era(self._handle)
+
+
+class Writer(_Handle):
+    """Gives ids, and a watermark below all that are in flight or yet to come. Thread-safe."""
+
+    def __init__(self, clock: Clock) -> None:
+        self._handle = _native.open_writer(clock._handle)
+
+    def begin(self) -> Id:
+        """An id that holds the watermark back until it is ended."""
+        return _native.writer_begin(self._handle)
+
+    def begin_span(self) -> tuple[Id, Span]:
+        return _native.writer_begin_span(self._handle)
+
+    def end(self, id: Id) -> None:
+        """Call it once the event is ahead of any later watermark on its way, or won't be sent."""
+        _native.writer_end(self._handle, id.time_ns, id.unique)
+
+    def watermark(self) -> int:
+        """It never falls, and is certainly past."""
+        return _native.writer_watermark(self._handle)
 
 
 class RemoteClock(_Handle):

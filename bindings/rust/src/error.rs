@@ -6,7 +6,7 @@ use crate::ffi;
 
 /// A `spanclock_error`, as spanclock.h explains them. Match it against the constants.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Error(c_int);
+pub struct Error(pub(crate) c_int);
 
 #[allow(missing_docs)]
 impl Error {

@@ -65,6 +65,24 @@ extern "C" {
     pub fn spanclock_id_to_uuid(id: Id, out: &mut [u8; 16]) -> c_int;
     pub fn spanclock_id_from_uuid(uuid: &[u8; 16], out: &mut Id) -> c_int;
 
+    pub fn spanclock_writer_open(clock: Handle, out: &mut Handle) -> c_int;
+    pub fn spanclock_writer_begin(
+        writer: Handle,
+        after_ns: i64,
+        id: &mut Id,
+        span: &mut Span,
+    ) -> c_int;
+    pub fn spanclock_writer_end(writer: Handle, id: Id) -> c_int;
+    pub fn spanclock_writer_watermark(writer: Handle, out_ns: &mut i64) -> c_int;
+    pub fn spanclock_writer_close(writer: Handle);
+
+    pub fn spanclock_open_fake(time_ns: i64, half_width_ns: i64, out: &mut Handle) -> c_int;
+    pub fn spanclock_fake_set(clock: Handle, time_ns: i64) -> c_int;
+    pub fn spanclock_fake_advance(clock: Handle, by_ns: i64) -> c_int;
+    pub fn spanclock_fake_widen(clock: Handle, half_width_ns: i64) -> c_int;
+    pub fn spanclock_fake_refuse(clock: Handle, error: c_int) -> c_int;
+    pub fn spanclock_fake_begin_era(clock: Handle) -> c_int;
+
     pub fn spanclock_read(clock: Handle, out: &mut Reading) -> c_int;
     pub fn spanclock_read_all(clock: Handle, out: &mut [Reading; 3]) -> c_int;
     pub fn spanclock_timescale_to_text(timescale: &[u64; 4], out: &mut [u8; NAME_SIZE]) -> c_int;

@@ -10,9 +10,11 @@
 #![warn(missing_docs)]
 
 mod error;
+mod fake;
 mod ffi;
 mod stamps;
 mod waits;
+mod writer;
 
 use std::ffi::CString;
 use std::future::Future;
@@ -25,8 +27,10 @@ use std::time::Duration;
 
 use error::{check, written};
 pub use error::{Error, OpenError};
+pub use fake::FakeClock;
 pub use stamps::{Doubt, Id, Reading, Scope, Span, Timescale, Utc};
 use waits::{Wait, Waits};
+pub use writer::Writer;
 
 fn nanoseconds(length: Duration) -> i64 {
     length.as_nanos().try_into().unwrap_or(i64::MAX)

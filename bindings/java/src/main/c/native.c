@@ -82,6 +82,30 @@ NATIVE(jint, scopeName, jlong clock, jint scope, jlong out) {
   return spanclock_scope_name(at(clock), scope, at(out));
 }
 
+NATIVE(void, writerClose, jlong writer) { spanclock_writer_close(at(writer)); }
+NATIVE(jint, writerOpen, jlong clock, jlong out) {
+  return spanclock_writer_open(at(clock), at(out));
+}
+NATIVE(jint, writerBegin, jlong writer, jlong after, jlong out) {
+  return spanclock_writer_begin(at(writer), after, at(out), at(out + (jlong)sizeof(spanclock_id)));
+}
+NATIVE(jint, writerEnd, jlong writer, jlong time, jlong unique) {
+  return spanclock_writer_end(at(writer), (spanclock_id){time, unique});
+}
+NATIVE(jint, writerWatermark, jlong writer, jlong out) {
+  return spanclock_writer_watermark(at(writer), at(out));
+}
+NATIVE(jint, openFake, jlong time, jlong half, jlong out) {
+  return spanclock_open_fake(time, half, at(out));
+}
+NATIVE(jint, fakeSet, jlong clock, jlong time) { return spanclock_fake_set(at(clock), time); }
+NATIVE(jint, fakeAdvance, jlong clock, jlong by) { return spanclock_fake_advance(at(clock), by); }
+NATIVE(jint, fakeWiden, jlong clock, jlong half) { return spanclock_fake_widen(at(clock), half); }
+NATIVE(jint, fakeRefuse, jlong clock, jint error) {
+  return spanclock_fake_refuse(at(clock), error);
+}
+NATIVE(jint, fakeBeginEra, jlong clock) { return spanclock_fake_begin_era(at(clock)); }
+
 NATIVE(jint, remoteOpen, jlong config, jlong scope, jlong out, jlong reason, jint size) {
   return spanclock_remote_open_scope(at(config), at(scope), at(out), at(reason), size);
 }

@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -33,12 +35,15 @@ public final class Clock implements AutoCloseable {
   private static final long LONGEST_PARK_NS = Duration.ofDays(1).toNanos();
   private static final int WORDS_A_READING = 6;
 
-  private final Handle handle;
+  final Handle handle;
+  final Set<IdWriter> writers = ConcurrentHashMap.newKeySet();
+  private final boolean fake;
   /** Null until a thread's first id on this clock. */
   private final ThreadLocal<LastId> lastIds = new ThreadLocal<>();
   private volatile Waits waits;
 
-  private Clock(long pointer) {
+  Clock(long pointer, boolean fake) {
+    this.fake = fake;
     handle = new Handle(pointer, Native::close);
   }
 
@@ -57,7 +62,8 @@ public final class Clock implements AutoCloseable {
    */
   public static Clock open(Path page, String scope) {
     return new Clock(
-        Scratch.open(page, scope, (path, name, out, reason, size) -> Native.open(path, name, out)));
+        Scratch.open(page, scope, (path, name, out, reason, size) -> Native.open(path, name, out)),
+        false);
   }
 
   /**
@@ -104,6 +110,21 @@ public final class Clock implements AutoCloseable {
       }
     } finally {
       caller.uses = Caller.FREE;
+    }
+  }
+
+  /** Opens a writer, which gives ids and their watermark. */
+  public IdWriter newWriter() {
+    synchronized (handle) {
+      Caller caller = handle.enter();
+      try {
+        Scratch pointer = caller.result(Native.writerOpen(handle.pointer, caller.out.address));
+        IdWriter writer = new IdWriter(this, pointer.word(0));
+        writers.add(writer);
+        return writer;
+      } finally {
+        caller.uses = Caller.FREE;
+      }
     }
   }
 
@@ -274,6 +295,7 @@ public final class Clock implements AutoCloseable {
   public void close() {
     synchronized (handle) {
       endWaits();
+      writers.forEach(IdWriter::close);
       handle.close();
     }
   }
@@ -287,11 +309,11 @@ public final class Clock implements AutoCloseable {
     }
   }
 
-  private LastId lastId() {
+  LastId lastId() {
     LastId last = lastIds.get();
     if (last != null) return last;
-    // A handle stays with the scope of its first span.
-    last = LastId.in(read().timescale());
+    // A handle stays with the scope of its first span. Fakes share a timescale, but no ids.
+    last = fake ? new LastId() : LastId.in(read().timescale());
     lastIds.set(last);
     return last;
   }

@@ -46,6 +46,18 @@ final class Native {
   static native int timescaleToText(long cluster, long era, int scope, long scopeId, long out);
   static native int scopeName(long clock, int scope, long out);
 
+  static native void writerClose(long writer);
+  static native int writerOpen(long clock, long out);
+  static native int writerBegin(long writer, long after, long out);
+  static native int writerEnd(long writer, long time, long unique);
+  static native int writerWatermark(long writer, long out);
+  static native int openFake(long time, long half, long out);
+  static native int fakeSet(long clock, long time);
+  static native int fakeAdvance(long clock, long by);
+  static native int fakeWiden(long clock, long half);
+  static native int fakeRefuse(long clock, int error);
+  static native int fakeBeginEra(long clock);
+
   static native int remoteOpen(long config, long scope, long out, long reason, int reasonSize);
   static native void remoteClose(long remote);
   static native int remoteRead(long remote, long timeoutNs, long out);

@@ -1,0 +1,63 @@
+package spanclock
+
+// #include <spanclock/spanclock.h>
+import "C"
+
+import (
+	"context"
+	"time"
+)
+
+// A FakeClock is for tests. It needs no agent, and moves only when it is told to. Give its Clock to
+// the code under test.
+type FakeClock struct{ *Clock }
+
+// OpenFake starts one with that center and half-width.
+func OpenFake(t Time, halfWidth time.Duration) (*FakeClock, error) {
+	clock := &Clock{fake: true}
+	if err := toError(C.spanclock_open_fake(C.int64_t(t), C.int64_t(halfWidth), &clock.handle)); err != nil {
+		return nil, err
+	}
+	return &FakeClock{clock}, nil
+}
+
+// Set moves it to t, which may be earlier.
+func (f *FakeClock) Set(t Time) error { return toError(C.spanclock_fake_set(f.handle, C.int64_t(t))) }
+
+// Advance moves it forward.
+func (f *FakeClock) Advance(by time.Duration) error {
+	return toError(C.spanclock_fake_advance(f.handle, C.int64_t(by)))
+}
+
+// Widen sets the half-width, so it narrows too.
+func (f *FakeClock) Widen(halfWidth time.Duration) error {
+	return toError(C.spanclock_fake_widen(f.handle, C.int64_t(halfWidth)))
+}
+
+// Refuse makes reads give err, until that is 0.
+func (f *FakeClock) Refuse(err Error) error {
+	return toError(C.spanclock_fake_refuse(f.handle, C.int(err)))
+}
+
+// BeginEra changes the timescale, and leaves the time as it is.
+func (f *FakeClock) BeginEra() error { return toError(C.spanclock_fake_begin_era(f.handle)) }
+
+// waitOnFake joins no group. Those round times up, and a test may move its clock only just past.
+func (c *Clock) waitOnFake(ctx context.Context, t Time) error {
+	for l := &c.waits.lanes[0]; ; {
+		err := error(ErrClosed)
+		l.Lock()
+		if c.handle != nil {
+			err = toError(C.spanclock_wait_past(c.handle, C.int64_t(t), 0))
+		}
+		l.Unlock()
+		if err != ErrTimeout {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(time.Millisecond):
+		}
+	}
+}
