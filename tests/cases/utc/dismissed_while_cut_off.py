@@ -14,7 +14,9 @@ clock, _ = bring_up("iburst minpoll 0 maxpoll 0", references="s1")
 rules = (
     "add table ip t; add chain ip t c { type filter hook input priority 0; }; add rule ip t c udp"
     " sport 7340-7349 udp dport 7350-7369 drop; add rule ip t c udp sport 7350-7369 udp dport"
-    " 7340-7349 drop"
+    " 7340-7349 drop;"
+    # A server's other ports don't show whose they are, so its channel may use none of them.
+    " add rule ip t c udp dport 7340-7369 udp sport != 7340-7369 @th,72,8 3 drop"
 )
 ready = sh("spanclock settings set --poll-ms 2 --config c/admin.toml").returncode == 0
 time.sleep(2)
