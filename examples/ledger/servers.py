@@ -147,6 +147,9 @@ class Postgres:
 
     def start(self) -> None:
         self.process = subprocess.Popen([self.program, "-D", self.folder], **self.owner)
+        self.wait_ready()
+
+    def wait_ready(self) -> None:
         ready = [str(pg_config("--bindir") / "pg_isready"), "-q", "-d", self.conninfo()]
         wait_until(lambda: subprocess.call(ready) == 0, "PostgreSQL")
 

@@ -162,6 +162,7 @@ class Promises(unittest.TestCase):
 
     def ledgers(self) -> Iterator[tuple[int, ...]]:
         for site in self.sites:
+            site.primary.wait_ready()  # it may be recovering from the last kill
             with site.primary.connect() as db:
                 db.execute("BEGIN")  # whose end would need a clock that may be refusing
                 self.assertEqual(value(db, "SELECT count(*) FROM entries"),
