@@ -331,6 +331,18 @@ TEST_F(Voting, TheWaitTakesTwoCountersAndTheTokensFromBeforeIt) {
   EXPECT_FALSE(claimant->after_count({ids[0], ids[2]}));
 }
 
+TEST_F(Voting, ATieOutlivesItsGenerationOnlyWhileItsVotersStillCount) {
+  const Electorate first = claimant->electorate();
+  voter(0).follow(first, {kEra}, true);
+  voter(0).tie({{ScopeSpan{kClusterScope, kEra}, std::nullopt, ScopeSpan{kKey.id, kEra}}});
+  claimant.emplace(kKey, Electorate{{7, 1}, first.voters, first.voters, first.generation}, 71);
+  join(0, /*sure=*/true);
+  EXPECT_EQ(claimant->ties().size(), 1);
+  claimant.emplace(kKey, Electorate{{7, 3}, first.voters, first.voters, {7, 2}}, 73);
+  join(0, /*sure=*/true);
+  EXPECT_EQ(claimant->ties().size(), 0);
+}
+
 TEST_F(Voting, ADiskWithALaterEraBarsATie) {
   const ScopeSpan cluster{kClusterScope, kEra};
   voter(0).follow(claimant->electorate(), {kEra}, true);

@@ -101,6 +101,8 @@ struct RecoverOptions : AdminOptions {
   bool trust_hosts = false;
   Duration down_for{};  // 0: not given
   std::vector<std::string> down;
+  std::optional<std::string> site;  // only that scope
+  std::optional<std::string> region;
   bool yes = false;
 };
 

@@ -10,6 +10,7 @@
 #include "programs/cli/status_text.h"
 #include "tools/admin/cuts.h"
 #include "tools/admin/expected.h"
+#include "tools/admin/scopes.h"
 #include "tools/admin/text.h"
 
 namespace sc::cli {
@@ -18,9 +19,13 @@ namespace {
 bool healthy(const ClusterView& view) {
   const auto well = [](const Serving& sum) { return sum.serving == sum.servers; };
   const auto site_well = [&](const SiteSummary& site) { return site.votes_only || well(site); };
+  const auto settled = [](const OwnScope& scope) {
+    return scope.steered && !scope.steering.changing;
+  };
   return view.steerer() != nullptr && view.silent().empty() && summarize_waits(view).empty() &&
          bridges_in(view).empty() && std::ranges::all_of(summarize_sites(view), site_well) &&
-         std::ranges::all_of(summarize_scopes(view), well) && !is_too_wide(view);
+         std::ranges::all_of(summarize_scopes(view), well) && !is_too_wide(view) &&
+         std::ranges::all_of(own_scopes(view), settled);
 }
 
 bool healthy(const Census& census) {

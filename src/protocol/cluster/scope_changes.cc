@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <tuple>
+#include <utility>
 
 #include "common/base/random.h"
 #include "common/base/vectors.h"
@@ -55,7 +56,10 @@ ServerId outsider_for(const Wanted& scope, const Roster& roster, ServerId presen
 
 void change(Electorate& electorate, VoterList voters, Generation next) {
   if (voters == electorate.voters) return;
-  electorate = {next, std::move(voters), electorate.joint() ? electorate.old : electorate.voters};
+  if (!electorate.joint())
+    electorate = {.old = electorate.voters, .old_since = electorate.generation};
+  electorate.generation = next;
+  electorate.voters = std::move(voters);
 }
 
 }  // namespace
@@ -73,6 +77,10 @@ void follow_roster(ScopeTable& table, const Roster& roster, Generation next) {
       voters = {found->second.servers,
                 outsider_for(found->second, roster, entry.electorate.voters.outsider)};
       entry.free_at.reset();
+      // Only the last voters' ties can spare a scope that returns the wait for an era.
+      const Electorate last = std::exchange(entry.last, {});
+      const auto listed = [&](ServerId voter) { return roster.find(voter) != nullptr; };
+      if (last.joint() && std::ranges::all_of(last.all(), listed)) entry.electorate = last;
     }
     change(entry.electorate, std::move(voters), next);
   }
@@ -87,7 +95,7 @@ void give_up_voters(ScopeTable& table, const std::vector<ServerId>& down, Genera
     if (std::erase_if(left, [&](ServerId voter) { return has(down, voter); }) == 0) continue;
     std::ranges::sort(left);
     entry.electorate.old = {std::move(left)};
-    entry.electorate.generation = next;
+    entry.electorate.generation = entry.electorate.old_since = next;
   }
 }
 

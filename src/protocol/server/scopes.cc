@@ -70,6 +70,7 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   auto claimed = seat.voter.on_claim(claim, now_);
   if (!claimed) return false;
   claimed->wall = wall_;
+  if (now_ < seat.reader_until) claimed->reader = seat.reader;
   out.letters.push_back({from, *claimed});
   if (claimed->result == Claimed::Result::void_token) return false;
   seat.holder = {from, claim.bid, now_, claim.standby};
@@ -81,6 +82,13 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
       seat.framed_at = now_;
   }
   return true;
+}
+
+void Scopes::hear_reader(ScopeKey key, const Address& host, Duration within) {
+  const auto seat = seats_.find(key);
+  if (seat == seats_.end()) return;
+  seat->second.reader = host;
+  seat->second.reader_until = std::max(seat->second.reader_until, now_ + within);
 }
 
 // To the rules, this is a restart on a disk that has lost its generation.

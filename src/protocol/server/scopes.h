@@ -31,6 +31,8 @@ class Scopes {
   void on_word(const ScopeWord& word) {
     if (ScopeSteerer* steerer = steerer_of(word.key)) steerer->on_word(word);
   }
+  // That host can read in the scope, and will ask again `within`.
+  void hear_reader(ScopeKey key, const Address& host, Duration within);
   // The register that the generations came from was a stray's.
   void leave_history();
   // After each event. Returns what the cluster's steerer should hear.
@@ -65,6 +67,8 @@ class Scopes {
     std::optional<LocalTime> framed_at;                    // when that last had a new frame
     ClusterTime horizon;                                   // of that frame
     std::unique_ptr<ScopeSteerer> steerer;
+    Address reader;
+    LocalTime reader_until;
     LocalTime rests_until;
     LocalTime next_try = kNever;
   };

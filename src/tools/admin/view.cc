@@ -9,6 +9,7 @@
 #include "protocol/quorum/word.h"
 #include "tools/admin/cuts.h"
 #include "tools/admin/expected.h"
+#include "tools/admin/scopes.h"
 #include "tools/admin/text.h"
 #include "tools/admin/utc.h"
 
@@ -17,8 +18,6 @@ namespace {
 
 // Stamps that are nearer than this to the date read as dates.
 constexpr Duration kLeadWorthTelling = 1s;
-// Spans that are narrow again sooner than this need no operator.
-constexpr Duration kWorthACommand = 10s;
 
 void add_server(Serving& sum, const ServerStatus* status, Scope scope, ScopeId id) {
   ++sum.servers;
@@ -93,7 +92,7 @@ void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& war
   bool keys_differ = false;
   for (const auto& [id, status] : view.statuses) {
     versions.insert(status.version);
-    levels.insert(status.feature_level);
+    levels.insert(status.feature_level == kFeatureLevel ? kFoundingLevel : status.feature_level);
     keys_differ = keys_differ || status.keys != view.statuses.begin()->second.keys;
   }
   if (versions.size() > 1) {
@@ -345,6 +344,7 @@ std::vector<SharedWait> summarize_waits(const ClusterView& view) {
                       "add a server to a site or, to believe a single server, run `spanclock "
                       "settings set --unmasked-site SITE`"}});
   }
+  std::ranges::move(scope_waits(view), std::back_inserter(waits));
   return waits;
 }
 
@@ -403,7 +403,11 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
   }
   std::ranges::move(source_warnings(view.roster), std::back_inserter(warnings));
   add_scope_warnings(view, warnings);
-  if (const auto advice = narrowing_advice(view)) warnings.push_back(*advice);
+  if (const auto advice = narrowing_advice(view)) {
+    warnings.push_back(*advice);  // which covers the scopes
+  } else {
+    std::ranges::move(scope_narrowing_advice(view), std::back_inserter(warnings));
+  }
   add_upgrade_warnings(view, warnings);
   if (const auto lead = lead_warning(view)) warnings.push_back(*lead);
   std::ranges::move(utc_warnings(view), std::back_inserter(warnings));
