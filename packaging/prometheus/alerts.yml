@@ -67,18 +67,25 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.host_site }} is down or cut off, or too few of its servers run."
+      # Release 0.4.0 exports no expected half-width, so the rules for widths fall back on 5 ms.
       - alert: SpanclockScopeTooWide
-        expr: min by (cluster_id, kind, scope) (spanclock_server_scope_half_width_seconds) >= 0.005
+        expr: >
+          min by (cluster_id, kind, scope) (spanclock_server_scope_half_width_seconds)
+          >= (max by (cluster_id, kind, scope) (spanclock_server_scope_expected_half_width_seconds)
+          or 0.005 * group by (cluster_id, kind, scope) (spanclock_server_scope_half_width_seconds))
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "No server is under 5 ms in the scope of {{ $labels.kind }} {{ $labels.scope }}."
+          summary: "No server is as narrow as expected in the scope of {{ $labels.kind }} {{ $labels.scope }}."
       - alert: SpanclockSiteTooWide
-        expr: min by (cluster_id, site) (spanclock_server_half_width_seconds) >= 0.005
+        expr: >
+          min by (cluster_id, site) (spanclock_server_half_width_seconds)
+          >= (max by (cluster_id, site) (spanclock_server_expected_half_width_seconds)
+          or 0.005 * group by (cluster_id, site) (spanclock_server_half_width_seconds))
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "No server in site {{ $labels.site }} is under 5 ms."
+          summary: "No server in site {{ $labels.site }} is as narrow as expected."
       - alert: SpanclockSiteAtRisk
         expr: >
           sum by (cluster_id, site) (spanclock_server_serving) < 3
@@ -150,11 +157,13 @@ groups:
       - alert: SpanclockSiteHostsTooWide
         expr: >
           max by (cluster_id, host_site)
-          (spanclock_server_hosts_half_width_seconds{quantile="0.99"}) >= 0.005
+          (spanclock_server_hosts_half_width_seconds{quantile="0.99"})
+          >= (max by (cluster_id, host_site) (spanclock_server_hosts_expected_half_width_seconds)
+          or 0.005 * group by (cluster_id, host_site) (spanclock_server_hosts_half_width_seconds))
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Over 1% of the hosts in {{ $labels.host_site }} are not under 5 ms."
+          summary: "Over 1% of the hosts in {{ $labels.host_site }} are wider than expected."
       - alert: SpanclockHostsDoubtful
         expr: >
           max by (cluster_id, host_site) (spanclock_server_hosts_in_trouble{trouble="doubtful"}) > 0
@@ -219,12 +228,16 @@ groups:
           summary: "The agent on {{ $labels.instance }} is stopped, or cut off from a scope's servers."
       - alert: SpanclockHostTooWide
         expr: >
-          spanclock_host_half_width_seconds >= 0.005
-          or ignoring (kind, scope) spanclock_host_scope_half_width_seconds >= 0.005
+          spanclock_host_half_width_seconds
+          >= (spanclock_host_expected_half_width_seconds
+          or 0.005 * group without () (spanclock_host_half_width_seconds))
+          or ignoring (kind, scope) spanclock_host_scope_half_width_seconds
+          >= (spanclock_host_scope_expected_half_width_seconds
+          or 0.005 * group without () (spanclock_host_scope_half_width_seconds))
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is wider than 5 ms; `spanclock why` says why."
+          summary: "{{ $labels.instance }} is wider than expected; `spanclock why` says why."
       - alert: SpanclockHostDoubtfulReads
         expr: >
           increase(spanclock_host_doubtful_windows_total[15m]) > 0

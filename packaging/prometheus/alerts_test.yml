@@ -107,6 +107,38 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="SpanclockSiteTooWide"}', value: 1}
+  - name: Widths are held to what is expected of their scope
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_half_width_seconds{cluster_id="c", site="east", server="s1"}'
+        values: 0.05x9 0.07x10
+      - series: 'spanclock_server_expected_half_width_seconds{cluster_id="c", site="east", server="s1"}'
+        values: 0.06x20
+      - series: 'spanclock_server_scope_half_width_seconds{cluster_id="c", site="east", server="s1", kind="region", scope="asia"}'
+        values: 0.05x9 0.07x10
+      - series: 'spanclock_server_scope_expected_half_width_seconds{cluster_id="c", site="east", server="s1", kind="region", scope="asia"}'
+        values: 0.06x20
+      - series: 'spanclock_server_hosts_half_width_seconds{cluster_id="c", host_site="east", quantile="0.99"}'
+        values: 0.05x9 0.07x10
+      - series: 'spanclock_server_hosts_expected_half_width_seconds{cluster_id="c", host_site="east"}'
+        values: 0.06x20
+      - series: 'spanclock_host_half_width_seconds{instance="h1"}'
+        values: 0.05x9 0.07x10
+      - series: 'spanclock_host_expected_half_width_seconds{instance="h1"}'
+        values: 0.06x20
+      - series: 'spanclock_host_scope_half_width_seconds{instance="h2", kind="region", scope="asia"}'
+        values: 0.05x9 0.07x10
+      - series: 'spanclock_host_scope_expected_half_width_seconds{instance="h2", kind="region", scope="asia"}'
+        values: 0.06x20
+    promql_expr_test:
+      - {eval_time: 9m, expr: *firing, exp_samples: []}
+      - eval_time: 13m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockSiteTooWide"}', value: 1}
+          - {labels: '{alertname="SpanclockScopeTooWide"}', value: 1}
+          - {labels: '{alertname="SpanclockSiteHostsTooWide"}', value: 1}
+          - {labels: '{alertname="SpanclockHostTooWide"}', value: 2}
   - name: A restart puts a site at risk only briefly, and a site of one server never is
     interval: 1m
     input_series:

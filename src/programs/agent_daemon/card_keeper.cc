@@ -50,7 +50,10 @@ const HostCard* CardKeeper::update(const AgentReport& report, const Published& p
                          return time.id != 0 && !time.estimate;
                        });
   set(card_.syncing, in_touch && !report.unknown_site && !lacking);
-  set(card_.wide, report.width.cluster().total() >= kPromisedHalfWidth);
+  set(card_.wide, std::ranges::any_of(kScopes, [&](Scope scope) {
+        return report.width[scope].total() >= report.expected_in(scope);
+      }));
+  set(card_.expected, report.expected ? std::ranges::max(report.expected->all) : 0ns);
   set(card_.doubtful, doubtful);
   return changed ? &card_ : nullptr;
 }

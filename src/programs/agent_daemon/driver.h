@@ -90,8 +90,7 @@ class AgentDriver {
   PerScope<ScopeId> last_ids_;  // which those are of
   std::array<Sent, 16> sent_{};
   size_t sends_ = 0;
-  uint64_t next_look_up_ = 0;  // in rounds, as is the next
-  uint64_t next_page_check_ = 0;
+  uint64_t next_page_check_ = 0;  // in rounds
   Duration nap_{};
 };
 

@@ -38,7 +38,7 @@ struct DoubtfulOptions : HostOptions {
 };
 
 struct HealthOptions : HostOptions {
-  Duration limit = kPromisedHalfWidth;
+  std::optional<Duration> limit;
   std::optional<Duration> wall_offset;
 };
 

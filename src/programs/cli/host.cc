@@ -121,7 +121,7 @@ Result<HostState> inspect_host(const std::string& page, const std::string& scope
       [&](const HostStates& all) { return choose_scope(all, scope); });
 }
 
-const HostState& worst_scope(const HostStates& states, Duration limit) {
+const HostState& worst_scope(const HostStates& states, std::optional<Duration> limit) {
   return *std::ranges::max_element(states, {}, [&](const HostState& state) {
     return state.health(limit) ? state.span->half_width() : Duration::max();
   });
@@ -175,16 +175,17 @@ NamedParts HostState::parts() const {
   return parts;
 }
 
-Result<> HostState::health(Duration limit) const {
+Result<> HostState::health(std::optional<Duration> limit) const {
   const std::string where =
       scope == Scope::cluster ? ""
                               : fmt::format("in the scope of {} {}, ", name_of(scope), scope_name);
   if (!span) return fail("{}{}: {}", where, span.error(), explain(*this).text());
   if (report.unknown_site) return tl::unexpected(std::string(kUnknownSite));
   if (!syncing()) return tl::unexpected(where + explain(*this).text());
-  if (span->half_width() >= limit) {
+  const Duration most = limit.value_or(report.expected_in(scope));
+  if (span->half_width() >= most) {
     return fail("{}the half-width is {}, not under {}: {}", where,
-                duration_text(span->half_width()), duration_text(limit), explain(*this).text());
+                duration_text(span->half_width()), duration_text(most), explain(*this).text());
   }
   return {};
 }

@@ -46,7 +46,8 @@ struct HostState {
   // They add up to the half-width. Empty if the read was refused.
   NamedParts parts() const;
   std::vector<std::string> warnings() const;
-  Result<> health(Duration limit) const;
+  // With no `limit`, the half-width that is expected of its scope.
+  Result<> health(std::optional<Duration> limit = std::nullopt) const;
 
  private:
   Duration patience() const;
@@ -58,7 +59,8 @@ Result<HostStates> inspect_scopes(const std::string& page);
 // The one that `scope` names, as the library takes it.
 Result<HostState> choose_scope(const HostStates& states, const std::string& scope);
 // The first that is unhealthy, or else the widest.
-const HostState& worst_scope(const HostStates& states, Duration limit);
+const HostState& worst_scope(const HostStates& states,
+                             std::optional<Duration> limit = std::nullopt);
 Result<HostState> inspect_host(const std::string& page, const std::string& scope = "cluster");
 
 }  // namespace sc::cli

@@ -85,7 +85,8 @@ void add_health(CLI::App& app) {
                    "--scope,\nit checks every scope that this host has."});
   options.scope.clear();
   add_page(command, options.page);
-  add_duration(command, "--limit-ms", options.limit, 1ms, "The half-width to stay under");
+  add_duration(command, "--limit-ms", options.limit, 1ms,
+               "The half-width to stay under [the expected one]");
   add_duration(command, "--wall-offset-ms", options.wall_offset, 1ms,
                "Also require the system clock to be provably this near to cluster time");
   add_scope(command, options.scope);

@@ -32,6 +32,8 @@ void add_state(Exposition& out, const HostState& state) {
     out.begin_gauge("half_width_part_seconds", "The parts that add up to the half-width.");
     out.sample(state.parts());
   }
+  out.gauge("expected_half_width_seconds", "What the half-width should stay under.",
+            in_seconds(state.report.expected_in(Scope::cluster)));
   if (state.age) out.gauge("sync_age_seconds", "Since the last sync.", in_seconds(*state.age));
   out.begin_gauge("state", "1 for the agent's state, as it last wrote it.");
   for (const Wording& known : kAgentStates) {
@@ -77,6 +79,9 @@ void add_scopes(Exposition& out, std::span<const HostState> scopes) {
   for (const HostState& state : scopes) {
     if (state.span) out.sample(labels(state), in_seconds(state.span->half_width()));
   }
+  out.begin_gauge("scope_expected_half_width_seconds", "What that should stay under.");
+  for (const HostState& state : scopes)
+    out.sample(labels(state), in_seconds(state.report.expected_in(state.scope)));
   out.begin_gauge("scope_half_width_part_seconds", "The parts that add up to that half-width.");
   for (const HostState& state : scopes) out.sample(state.parts(), labels(state));
 }
@@ -104,7 +109,7 @@ void serve(const MetricsOptions& options) {
   const auto metrics = [&] { return HttpReply{200, host_metrics(options.page), kExpositionType}; };
   const auto health = [&] {
     return verdict_reply(inspect_scopes(options.page).and_then([](const HostStates& all) {
-      return worst_scope(all, kPromisedHalfWidth).health(kPromisedHalfWidth);
+      return worst_scope(all).health();
     }));
   };
   const auto health_in = [&](Scope scope) {
@@ -113,7 +118,7 @@ void serve(const MetricsOptions& options) {
           inspect_scopes(options.page).and_then([&](const HostStates& all) -> Result<> {
             const auto found = std::ranges::find(all, scope, &HostState::scope);
             if (found == all.end()) return fail("this host is in no scope of a {}", name_of(scope));
-            return found->health(kPromisedHalfWidth);
+            return found->health();
           }));
     };
   };

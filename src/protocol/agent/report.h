@@ -150,10 +150,12 @@ struct AgentReport {
   const Doubt& doubt_in(Scope scope) const {
     return const_cast<AgentReport&>(*this).doubt_in(scope);
   }
+  std::optional<PerScope<Duration>> expected;  // as in Directory
 
+  Duration expected_in(Scope scope) const { return expected.value_or(kPromisedInEachScope)[scope]; }
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
-          sources, version, keys, later(untested, doubt.opposite));
+          sources, version, keys, later(untested, doubt.opposite, expected));
   }
 };
 
