@@ -11,3 +11,9 @@ target_link_libraries(stamp_c PRIVATE spanclock::spanclock)
 
 add_executable(stamp_cc stamp.cc)
 target_link_libraries(stamp_cc PRIVATE spanclock::spanclock)
+
+foreach(role merger writer)
+  add_executable(stream_${role} stream/${role}_main.cc)
+  target_compile_features(stream_${role} PRIVATE cxx_std_20)
+  target_link_libraries(stream_${role} PRIVATE spanclock::spanclock -pthread)
+endforeach()

@@ -96,6 +96,26 @@ TEST_F(Recipes, LeasesDoNotOverlap) {
   EXPECT_FALSE(still_held(clocks[0], end));
 }
 
+TEST(StreamRecipe, TheWatermarkPassesAnIdOnlyAfterItsSendEvenIfThatFails) {
+  const spanclk::FakeClock clock(spanclk::Time{1s}, 0ms);
+  const spanclk::Writer writer(clock);
+  spanclk::Time mark;
+  const auto beat = [&] { heartbeat(writer, [&](spanclk::Time sent) { mark = sent; }); };
+  const auto send = [&](spanclk::Id id) {
+    clock.advance(1s);
+    beat();
+    EXPECT_EQ(mark, id.time - 1ns);
+  };
+  const auto fail = [&](spanclk::Id id) {
+    send(id);
+    throw std::runtime_error("lost");
+  };
+  emit(writer, send);
+  EXPECT_THROW(emit(writer, fail), std::runtime_error);
+  beat();
+  EXPECT_EQ(mark, spanclk::Time{3s - 1ns});
+}
+
 TEST_F(Recipes, ALogIsProvedInTheNarrowestScope) {
   for (const char* host : {"h1", "h2"}) ASSERT_TRUE(site_clock(cluster.page(host)).wait_ready(20s));
   const std::string path = cluster.dir() / "log.jsonl";

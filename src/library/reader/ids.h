@@ -55,7 +55,12 @@ struct IdStream {
   IdStream& stream = id_streams[reader.scope()];
   if (stream.drawn_at != edition + process_mark() || stream.scope_key != reader.scope_key())
       [[unlikely]] {
-    if (reader.fake() != nullptr) return next_fake_id(reader, span, after, out);
+    if (reader.fake() != nullptr) {
+      spanclock_id id{};  // apart from the result, which can then stay in registers
+      const int error = next_fake_id(reader, span, after, id);
+      if (error == SPANCLOCK_OK) out = {id.time_ns, id.unique};
+      return error;
+    }
     if (const int error = renew(stream, reader.scope_key(), edition); error != SPANCLOCK_OK)
       return error;
   }

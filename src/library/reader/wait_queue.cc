@@ -142,9 +142,9 @@ void WaitQueue::merge_batches() {
     left[count++] = &batch;
   }
   while (count > 0) {
-    auto* const lowest = std::ranges::min_element(
-        left.data(), left.data() + count, std::less<Wait>{},
-        [](auto* batch) -> auto& { return batch->back(); });
+    auto* const lowest =
+        std::ranges::min_element(left.data(), left.data() + count, std::less<Wait>{},
+                                 [](auto* batch) -> auto& { return batch->back(); });
     order_.insert((*lowest)->back());
     (*lowest)->pop_back();
     if ((*lowest)->empty()) *lowest = left[--count];

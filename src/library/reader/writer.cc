@@ -25,7 +25,8 @@ namespace {
 class BriefLock {
  public:
   void lock() {
-    while (held_.exchange(true, std::memory_order_acquire)) [[unlikely]] wait();
+    while (held_.exchange(true, std::memory_order_acquire)) [[unlikely]]
+      wait();
   }
   void unlock() { held_.store(false, std::memory_order_release); }
 
@@ -130,8 +131,8 @@ int spanclock_writer_open(spanclock* clock, spanclock_writer** out) try {
   return SPANCLOCK_ERR_SYSTEM;
 }
 
-int spanclock_writer_begin(spanclock_writer* writer, int64_t after_ns, spanclock_id* id,
-                           spanclock_span* span) try {
+[[gnu::flatten]] int spanclock_writer_begin(spanclock_writer* writer, int64_t after_ns,
+                                            spanclock_id* id, spanclock_span* span) try {
   if (writer == nullptr || id == nullptr || sc::Duration{after_ns} > sc::kLargestDuration)
       [[unlikely]]
     return SPANCLOCK_ERR_ARGUMENT;
@@ -149,7 +150,7 @@ int spanclock_writer_begin(spanclock_writer* writer, int64_t after_ns, spanclock
   return SPANCLOCK_ERR_SYSTEM;
 }
 
-int spanclock_writer_end(spanclock_writer* writer, spanclock_id id) {
+[[gnu::flatten]] int spanclock_writer_end(spanclock_writer* writer, spanclock_id id) {
   if (writer == nullptr) return SPANCLOCK_ERR_ARGUMENT;
   return writer->is_inherited() ? SPANCLOCK_ERR_CLOSED : writer->end(id);
 }
