@@ -31,10 +31,11 @@ All figures are from a busy machine (load 40 to 66 on 32 vCPUs), in ns added to 
 | two bare exchanges, unlocked by plain stores: the roofline | 6.9, likewise | | |
 | first version, with a sorted list | 23.7 | | |
 | flattened, and the id kept in registers | 21.1 | 14.8 to 19.4 | 18.6 to 21.4 |
-| one id kept beside the list | | 15.9 to 16.7 | 10.3 to 16.5 |
+| one id kept beside the list | 14.2, and 21.9 on 4 threads | 15.9 to 16.7 | 10.3 to 16.5 |
 
 I guessed that the two locks would be nearly the whole cost. They are under half of it. In the other languages the
-second crossing into C dominates: with the first version, Rust added 25 ns, Java 63, Go 124 and Python 215.
+second crossing into C dominates: Rust added 25 ns, Java 63, Go 124 and Python 215 with the first version, and 12, 43, 99
+and 333 with the last. Each is one noisy run.
 
 ## The example
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(ROOT / "tests"))
-from bindings.run import cluster  # noqa: E402
+from bindings.run import cluster  # type: ignore[import]  # noqa: E402
 
 
 def main() -> None:

@@ -64,7 +64,10 @@ class Sender {
   void hear(const Message& message) {
     if (message.kind == Kind::unrelated)
       throw std::runtime_error("the merger reads the time of another cluster or scope");
-    if (message.kind == Kind::fenced) return say_hello();
+    if (message.kind == Kind::fenced) {
+      say_hello();
+      return;
+    }
     if (message.value < acked_ || message.value > acked_ + sent_)
       throw std::runtime_error("the merger has lost count of this writer's events");
     for (; acked_ < message.value; ++acked_, --sent_) unacked_.pop_front();

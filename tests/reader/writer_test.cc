@@ -43,7 +43,10 @@ TEST_F(Watermark, StaysJustBelowTheLowestIdInFlightWhicheverThreadEndsIt) {
     clock.advance(1ms);
     while (flying.size() > (round % 100 == 99 ? 0 : 300)) {
       ASSERT_EQ(writer.watermark(), flying.begin()->time - 1ns);
-      const Id id = flying.extract(std::next(flying.begin(), random.below(flying.size()))).value();
+      const Id id = flying
+                        .extract(std::next(flying.begin(),
+                                           static_cast<ptrdiff_t>(random.below(flying.size()))))
+                        .value();
       writer.end(id);
       ASSERT_EQ(spanclock_writer_end(writer.handle(), id.to_c()), SPANCLOCK_ERR_ARGUMENT);
     }

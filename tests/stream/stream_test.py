@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Callable
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from bindings.run import cluster  # noqa: E402
+from bindings.run import cluster  # type: ignore[import]  # noqa: E402
 
 PER_WRITER = 10**9  # a payload is its writer's number times this, plus a count
 Stream = list[tuple[str, int]]  # ids as text, which sorts as they do, and payloads
