@@ -45,9 +45,9 @@ spec:
           command: [spanclock-agent, --name, $(NODE)]
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
-          # Only the cluster's scope, so that a site whose servers are down can still replace its agents.
+          # Either scope, so that a site can replace its agents while it is cut off or its servers are down.
           readinessProbe:
-            exec: {command: [spanclock, health, --scope, cluster, --limit-ms, "250"]}
+            exec: {command: [sh, -c, "spanclock health --scope cluster --limit-ms 250 || spanclock health --scope site --limit-ms 250"]}
             periodSeconds: 5
             timeoutSeconds: 3
             failureThreshold: 1

@@ -1,0 +1,133 @@
+"""Right: all that programs use goes on in the scope of a site that is cut off, also once cluster
+time is refused there and its servers have rebooted: reads, ids, commit waits, the queue, remote
+reads, PostgreSQL, a new host, doubtful windows, and what the commands say. Release 0.4.0's agent
+goes on too, for as long as the servers have a seat.
+Trigger: the site is cut off from the majority. The control has no cut."""
+
+import ctypes
+import json
+import os
+import sys
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+from pg import installed, present, snapshot
+from world import BIN, LIB, MS, World, disorder, until, verdict
+
+control = sys.argv[1:] == ["control"]
+OUTSIDE, INSIDE = ["a1", "a2", "a3", "a4"], ["c1", "c2", "c3"]
+SECOND = ctypes.c_int64(1000 * MS)
+
+
+def opened(call: str, *arguments: object, more: tuple[object, ...] = ()) -> ctypes.c_void_p:
+    handle = ctypes.c_void_p()
+    assert getattr(LIB, call)(*arguments, ctypes.byref(handle), *more) == 0, call
+    return handle
+
+
+def page(host: str) -> str:
+    return str(world.shm / f"{host}.page")
+
+
+def start_host(host: str) -> bool:
+    """From here on, the world records its reads in the site's scope."""
+    world.handles[host] = None
+    world.host(host, "c")
+    world.handles[host] = opened("spanclock_open_scope", page(host).encode(), b"site")
+    return bool(until(lambda: world.now(host), 10))
+
+
+def narrow(host: str) -> bool:
+    span = world.now(host)
+    return bool(span and span[1] - span[0] < 4 * MS)
+
+
+def succeeds(*words: str, host: str = "h") -> bool:
+    return bool(world.cli(*words, "--page", page(host)).returncode == 0)
+
+
+def library() -> dict[str, bool]:
+    clock, words = world.handles["h"], (ctypes.c_int64 * 8)()
+    present = ctypes.c_int64((world.now("h") or (0, 0))[1])
+    queue, taken = opened("spanclock_queue_open", clock), ctypes.c_size_t()
+    LIB.spanclock_queue_push(queue, present, ctypes.c_uint64(7))
+    LIB.spanclock_queue_take(queue, words, ctypes.c_size_t(1), SECOND, ctypes.byref(taken))
+    config = bytes(world.dir / "prod/hosts/c/agent.toml")
+    remote = opened("spanclock_remote_open_scope", config, b"site", more=(None, ctypes.c_uint64()))
+    return {
+        "the queue": taken.value == 1,
+        "ids": LIB.spanclock_next_id(clock, words) == 0,
+        "commit waits": LIB.spanclock_wait_past(clock, present, SECOND) == 0,
+        "remote reads": LIB.spanclock_remote_now(remote, ctypes.c_int64(5000 * MS), words) == 0,
+    }
+
+
+def status_of(path: str) -> int:
+    try:
+        return int(urllib.request.urlopen(f"http://{world.real}.250:{world.port}{path}").status)
+    except urllib.error.HTTPError as error:
+        return error.code
+    except OSError:
+        return 0
+
+
+def commands() -> dict[str, bool]:
+    why = json.loads(world.cli("why", "--json", "--scope", "site", "--page", page("new")).stdout)
+    metrics = world.cli("metrics", "--page", page("new")).stdout
+    return {
+        "now": succeeds("now", "--scope", "site", host="new"),
+        "the refusal of cluster time": succeeds("now", host="new") == control,
+        "why": why["state"] == "synced" and why["refuses_in_ns"] is None,
+        "health": succeeds("health", "--scope", "site", host="new"),
+        "metrics": 'scope_syncing{kind="site",scope="c"} 1' in metrics,
+        "readiness": status_of("/healthz/site") == 200,
+        "readiness in all scopes": (status_of("/healthz") == 200) == control,
+    }
+
+
+def lists_a_jump() -> bool:
+    before = (world.now("new") or (0, 0))[1]
+    del world.handles["new"]
+    world.jump("new", 20 * MS, 20 * MS)
+    command = ("doubtful", "--host", "new", "--scope", "site", "--page", page("new"))
+    world.cli(*command)  # a list ends where its command began, so this one has nothing after
+    records = [json.loads(line) for line in world.cli(*command).stdout.splitlines()]
+    kinds = {r["kind"] for r in records if r["from_ns"] <= before + 20 * MS <= r["to_ns"]}
+    return kinds == {"doubtful"} and records[-1]["kind"] == "clear"
+
+
+with World(relayed=True) as world, installed(world) as postgres:
+    world.software_clocks()
+    world.init({name: name[0] for name in OUTSIDE + INSIDE}, "--feature-level", 4, "--refuse-ms", 4)
+    world.start(*OUTSIDE, *INSIDE)
+    until(lambda: start_host("h") and start_host("old"), 1, "no span")
+    world.kill("old")
+    world.argv["old"][0] = Path(os.environ["LAST_RELEASE"]) / "build/bin/spanclock-agent"
+    world.start("old")
+    if not control:
+        world.cut(OUTSIDE, [*INSIDE, "h", "old", "new", "outside"])
+    db = postgres("db", host="h").ledger(scope="site")
+    until(lambda: control or not succeeds("now"), 30, "cluster time is never refused")
+    works = {"0.4.0's agent": narrow("old")}
+    for server in INSIDE:
+        world.power_off(server)
+        world.start(server)
+        time.sleep(1.5)
+    works["a new host"] = start_host("new")
+    address = f"{world.real}.250:{world.port}"
+    serve = ["metrics", "--page", page("new"), "--serve", "--listen", address]
+    world.argv["http"] = [BIN / "spanclock", *serve]
+    world.start("http")
+    until(lambda: status_of("/metrics"), 10, "no metrics")
+    works["reads"] = bool(until(lambda: narrow("h") and narrow("new"), 5))
+    if not works["reads"]:
+        verdict(True, "the site's scope is wide or refused")
+    db.execute("INSERT INTO entries VALUES (1)")
+    works["PostgreSQL"] = snapshot(db, present(db)) == [1]
+    works |= library() | commands()
+    works["doubtful windows"] = lists_a_jump()
+    works["order"] = disorder(world.reads)[0] == 0
+failed = [name for name, right in works.items() if not right]
+verdict(bool(failed), f"of {len(works)} things, these failed: {failed}")
