@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/vectors.h"
+
 namespace sc {
 namespace {
 
@@ -121,7 +123,13 @@ Routes::Finding Routes::review(const Group& group, const Frame& last, const Time
                                const Evidence& evidence) {
   Sites sites;
   for (const Candidate& one : group) sites[one.report->site].push_back(&one);
-  if (line.empty()) trips_.clear();
+  const Topology& topology = evidence.topology();
+  const Layout layout = mapped(topology.sites_beside(0), [&](SiteId site) {
+    return std::pair{site, topology.favours(site)};
+  });
+  const bool anew = line.empty() || (!layout_.empty() && layout_ != layout);
+  layout_ = layout;
+  if (anew) trips_.clear();
   if (line.empty() || sites.size() < 2) return {};
   const Trips trips = direct_trips(group, evidence);
   const auto direct = [&](const Candidate& a, const Candidate& b) {
@@ -133,8 +141,10 @@ Routes::Finding Routes::review(const Group& group, const Frame& last, const Time
   std::map<SiteId, Signs> signs;
   std::map<SiteId, Duration> reserve;
   for (const auto& [site, anchors] : sites) {
-    signs[site].paid = paid_by(anchors, last);
-    const bool is_new = std::ranges::count(line.rows, site, &Row::site) == 0;
+    // An unequal share is no sign. That a site has been without pins is.
+    const Duration paid = paid_by(anchors, last);
+    signs[site].paid = sharing_.contains(site) && paid < last.era.refuse ? 0ns : paid;
+    const bool is_new = anew || std::ranges::count(line.rows, site, &Row::site) == 0;
     reserve[site] = is_new ? 2 * last.era.refuse : last.reserve(line.scope, line.id, site);
   }
 
@@ -162,6 +172,8 @@ Routes::Finding Routes::review(const Group& group, const Frame& last, const Time
     finding.at_fault.insert(first ? a : b);
     trips_[{a, b}].keep(last.horizon);
   }
+  for (const auto& [site, anchors] : sites) sharing_.insert(site);
+  for (const SiteId site : finding.at_fault) sharing_.erase(site);
   return finding;
 }
 

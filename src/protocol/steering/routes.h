@@ -4,7 +4,8 @@
 //
 // A route is the direct link between two sites, or the network inside one. Its distance is the
 // round trip that it usually has. One that has become longer is charged to the end that has more
-// such routes. Only if nothing tells its two ends apart do they share it.
+// such routes. Only if nothing tells its two ends apart do they share it. Whenever the sites or
+// `anchor_sites` change, all routes count as distance as they are.
 
 #include <map>
 #include <optional>
@@ -48,7 +49,12 @@ class Routes {
                  const Evidence& evidence);
 
  private:
+  // What the operator has said of the geography: each site, and whether it is favoured.
+  using Layout = std::vector<std::pair<SiteId, bool>>;
+
   std::map<std::pair<SiteId, SiteId>, UsualTrip> trips_;
+  std::set<SiteId> sharing_;  // not at fault when last reviewed
+  Layout layout_;
 };
 
 }  // namespace sc
