@@ -60,13 +60,13 @@ bool Reach::talk(size_t a, size_t b) const {
 
 void Reach::link_sites() {
   const size_t count = sites_.size();
-  std::vector<int> reaching(count * count);  // servers of one site that reach any of the other
+  std::vector<int> reaching(count * count);  // servers of one site that reach enough of the other
   for (size_t a = 0; a < members_.size(); ++a) {
-    std::vector<bool> reached(count);
+    std::vector<int> reached(count);
     for (size_t b = 0; b < members_.size(); ++b) {
-      if (reached[members_[b].site] || !talk(a, b)) continue;
-      reached[members_[b].site] = true;
-      ++reaching[members_[a].site * count + members_[b].site];
+      const SiteIndex there = members_[b].site;
+      if (talk(a, b) && ++reached[there] == sites_[there].needed)
+        ++reaching[members_[a].site * count + there];
     }
   }
   for (size_t a = 0; a < count; ++a) {

@@ -53,7 +53,7 @@ class Reach {
   std::vector<SiteIndex> sources(NodeId host, SiteIndex home, Scope scope, Scope voters) const;
   bool binds(NodeId host, SiteIndex home, Scope scope, Scope voters) const;
   bool share(SiteIndex a, SiteIndex b, Scope scope) const;
-  // Whether time can pass between the sites: enough servers of each reach the other.
+  // Whether time can pass between the sites: enough servers of each reach enough of the other.
   bool linked(SiteIndex a, SiteIndex b) const { return linked_[a * sites_.size() + b]; }
 
  private:

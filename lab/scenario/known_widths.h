@@ -10,15 +10,14 @@
 namespace sc::lab {
 
 enum class KnownWidth : uint8_t {
-  cut_off_scope,     // of a site or region whose servers reach no majority of the cluster
-  half_broken_site,  // others pay for servers that run, but are slow or partly out of reach
-  host_stays_away,   // from servers in reach that are narrow enough, since it asks others
-  liar_in_a_pair,    // a site of two that has had a liar is slow to narrow again
+  cut_off_scope,    // of a site or region that depends on the cluster's frames
+  host_stays_away,  // from servers in reach that are narrow enough, since it asks others
+  liar_in_a_pair,   // a site of two that has had a liar is slow to narrow again
 };
 
 // As `too_wide` spells them.
-inline constexpr std::array<std::string_view, 4> kKnownWidths{"cut-off-scope", "half-broken-site",
-                                                              "host-stays-away", "liar-in-a-pair"};
+inline constexpr std::array<std::string_view, 3> kKnownWidths{"cut-off-scope", "host-stays-away",
+                                                              "liar-in-a-pair"};
 
 inline std::string_view name_of(KnownWidth kind) {
   return kKnownWidths.at(static_cast<size_t>(kind));

@@ -36,6 +36,7 @@ class Drafter {
     text_.insert(end_of_settings, draw_voters(seed_, shape_, ordeal));
     write_expectations();
     text_ += draw_utc(seed_, shape_, ordeal.healed_s);
+    draw_site_fault(seed_, shape_, ordeal);
     const std::string regions = draw_regions(shape_, dice_);
     return {fmt::format("name = \"swarm-{0}\"\nduration_s = {1}\nseed = {0}\nregion = {2}\n{3}",
                         seed_, std::ceil(ordeal.healed_s + kCalmEndSeconds), regions, text_),

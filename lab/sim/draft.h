@@ -88,6 +88,8 @@ std::string draw_utc(uint64_t seed, const Shape& shape, double healed_s);
 std::vector<std::string> draw_partial_faults(uint64_t seed, const Shape& shape,
                                              const Ordeal& ordeal);
 std::string draw_voters(uint64_t seed, const Shape& shape, const Ordeal& ordeal);
+// At times adds a long fault within one site or on its links to the end of the ordeal.
+void draw_site_fault(uint64_t seed, const Shape& shape, Ordeal& ordeal);
 // Adds one to the ordeal, and returns when it is over. Only the `last` may leave servers down.
 double draw_accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last);
 double draw_mishap(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins);

@@ -60,9 +60,6 @@ class Leeway {
   bool half_broken() const;
   // Whether no such fault lies within that site or region, which a cut may yet part from the rest.
   bool whole(SiteIndex home, Scope scope) const;
-  // The known defect `half-broken-site`: a path that drops only some packets can stall frames, or
-  // let too few through. This is the drift over such faults, less what has faded since.
-  Duration starved() const { return starved_; }
   // Whether a server has lied in a site of two, in this era.
   bool pair_disputed() const { return pair_disputed_; }
   // Since when no fault has been in force, or has stood in the way of a frame; or kEndOfTime.
@@ -141,7 +138,6 @@ class Leeway {
   std::vector<std::array<SiteIndex, 2>> cut_;  // the links that those hit
   bool stale_ = true;                          // any of the above has changed since the survey
   bool pair_disputed_ = false;
-  Duration starved_{};
   uint64_t version_ = 0;
   RunTime now_{}, faultless_since_{};
   RunTime changed_{};  // when a fault last began or ended

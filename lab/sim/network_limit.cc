@@ -5,6 +5,16 @@
 #include "sim/calm.h"
 
 namespace sc::lab {
+namespace {
+
+ptrdiff_t lost_links(const std::vector<SiteIndex>& sites, const Linked& linked) {
+  ptrdiff_t lost = 0;
+  for (const SiteIndex a : sites)
+    lost += std::ranges::count_if(sites, [&](SiteIndex b) { return a < b && !linked(a, b); });
+  return lost;
+}
+
+}  // namespace
 
 NetworkLimit::NetworkLimit(const Scenario& scenario, const std::vector<Node>& nodes,
                            const Leeway& leeway)
@@ -24,7 +34,7 @@ Duration NetworkLimit::of(NodeId host, Scope scope, Ground ground) {
   return known->second;
 }
 
-Duration NetworkLimit::derive(NodeId host, Scope scope, Ground ground) const {
+NetworkLimit::Distance NetworkLimit::distance(NodeId host, Scope scope, Ground ground) const {
   const SiteIndex home = (*nodes_)[host].site;
   const Reach& reach = leeway_->reach(ground);
   std::vector<SiteIndex> founded;
@@ -35,13 +45,36 @@ Duration NetworkLimit::derive(NodeId host, Scope scope, Ground ground) const {
     return std::max(geography(diameter(*scenario_, calm_, sites, linked), has_priority_),
                     worst_ring(*scenario_, calm_, sites, linked) / 2);
   };
-  const Duration distance = std::max(
-      shared(founded, {}), shared(leeway_->steered(home, scope, ground),
-                                  [&](SiteIndex a, SiteIndex b) { return reach.linked(a, b); }));
+  const auto linked = [&](SiteIndex a, SiteIndex b) { return reach.linked(a, b); };
+  const std::vector<SiteIndex> steered = leeway_->steered(home, scope, ground);
+  Duration present = shared(steered, linked);
+  if (lost_links(steered, linked) > 1) {
+    // A site that has lost several links pays for its detours alone. The others get no more than
+    // they would if it were down.
+    present *= 2;
+    const bool served_at_home = has(leeway_->sources(host, scope, ground), home);
+    for (const SiteIndex faulty : steered) {
+      std::vector<SiteIndex> rest = steered;
+      std::erase(rest, faulty);
+      if (served_at_home && faulty != home && lost_links(rest, linked) == 0)
+        present = std::min(present, shared(rest, linked));
+    }
+  }
+  return {shared(founded, {}), present};
+}
+
+bool NetworkLimit::has_grown(NodeId host, Ground ground) const {
+  const auto [founded, present] = distance(host, Scope::cluster, ground);
+  return present > founded;
+}
+
+Duration NetworkLimit::derive(NodeId host, Scope scope, Ground ground) const {
+  const SiteIndex home = (*nodes_)[host].site;
+  const auto [founded, present] = distance(host, scope, ground);
   const Settings& settings = scenario_->settings;
   const double drift = drift_bound_ppm(settings.oscillator_ppm, settings.slew_ppm) / 1e6;
-  return distance + beyond_geography(*scenario_, home) + detour(host, scope, ground) +
-         scaled(kSilence, drift) + kLateness;
+  return std::max(founded, present) + beyond_geography(*scenario_, home) +
+         detour(host, scope, ground) + scaled(kSilence, drift) + kLateness;
 }
 
 Duration NetworkLimit::detour(NodeId host, Scope scope, Ground ground) const {

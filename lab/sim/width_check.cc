@@ -13,9 +13,8 @@ Duration WidthCheck::outer_limit() const {
   return scenario_->expect.max_half_width.value_or(scenario_->settings.refuse);
 }
 
-// Where no fault has hit the host or its servers, the scenario's own limit binds, and only a
-// partial fault has a defect's excuse. The other grounds bind more reads, to the network's limit if
-// there is one.
+// Where no fault has hit the host or its servers, the scenario's own limit binds. The other grounds
+// bind more reads, to the network's limit if there is one.
 std::optional<WidthCheck::Bound> WidthCheck::bound_on(const Read& read, Ground ground) {
   const auto extra = leeway_->of(read.host, read.scope, ground);
   if (!extra) return std::nullopt;
@@ -41,13 +40,10 @@ std::optional<Duration> WidthCheck::admit(const Read& read) {
     if (!bound) continue;
     bound_ += std::exchange(strictest, bound) ? 0 : 1;
     if (!keeps(read, *bound)) {
-      const auto defect = defect_behind(read, ground, *bound);
-      blame(read, *bound, defect);
-      if (ground == Ground::untouched && defect && read.span)
-        return bound->extra + leeway_->starved();
+      blame(read, *bound, defect_behind(read, ground, *bound));
       return admitted;
     }
-    if (ground == Ground::untouched && read.span) admitted = bound->extra + leeway_->starved();
+    if (ground == Ground::untouched && read.span) admitted = bound->extra;
   }
   excused_ += strictest && (!read.span || read.span->half_width() > strictest->limit) ? 1 : 0;
   return admitted;
@@ -68,19 +64,15 @@ bool WidthCheck::could_be_served(const Read& read, Ground ground, const Bound& b
 
 std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground ground,
                                                     const Bound& bound) {
-  if (ground == Ground::untouched) {
-    const bool starved =
-        leeway_->starved() > 0ns && keeps(read, {bound.limit, bound.extra + leeway_->starved()});
-    return starved ? std::optional(KnownWidth::half_broken_site) : std::nullopt;
-  }
+  if (ground == Ground::untouched) return std::nullopt;
   const SiteIndex home = (*nodes_)[read.host].site;
   const bool served_at_home = has(leeway_->sources(read.host, read.scope, ground), home);
   // No defect makes a host wider than an outage of its site's servers would.
   const Bound as_if_down{
       outer_limit(),
-      leeway_->starved() +
-          std::max({bound.extra, leeway_->excess(home, read.scope, Ground::untouched),
-                    leeway_->excess(home, read.scope, Ground::in_reach)})};
+
+      std::max({bound.extra, leeway_->excess(home, read.scope, Ground::untouched),
+                leeway_->excess(home, read.scope, Ground::in_reach)})};
   // A node that lost the time of a narrower scope has it again only from that scope's steered
   // servers.
   const bool never_told = !read.span && read.scope != Scope::cluster &&
@@ -89,19 +81,13 @@ std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground gro
   if (ground == Ground::own_voters)
     return leeway_->own_scopes() ? std::nullopt : std::optional(KnownWidth::cut_off_scope);
   // A scope that steers itself owes nothing to what is broken outside it.
-  if (leeway_->own_scopes() && leeway_->whole(home, read.scope) && !half_broken_at_[read.scope] &&
-      !leeway_->pair_disputed())
+  if (leeway_->own_scopes() && leeway_->whole(home, read.scope) && !leeway_->pair_disputed())
     return std::nullopt;
-  // Pins that a half-broken site has widened are slow to narrow after it has mended.
-  std::optional<RunTime>& last = half_broken_at_[read.scope];
-  const bool goes_on = last && *last + kLately > read.began;
-  if (!goes_on && could_be_served(read, ground, bound) &&
-      (leeway_->half_broken() || !served_at_home))
+  if (could_be_served(read, ground, bound) && (leeway_->half_broken() || !served_at_home))
     return KnownWidth::host_stays_away;
-  if (goes_on || leeway_->half_broken()) {
-    last = read.began;
-    return KnownWidth::half_broken_site;
-  }
+  if (read.scope != Scope::cluster && !leeway_->own_scopes() &&
+      network_.has_grown(read.host, ground))
+    return KnownWidth::cut_off_scope;
   return leeway_->pair_disputed() ? std::optional(KnownWidth::liar_in_a_pair) : std::nullopt;
 }
 

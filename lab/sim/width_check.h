@@ -56,7 +56,6 @@ class WidthCheck {
   const Leeway* leeway_;
   NetworkLimit network_;
   std::map<NodeId, PerScope<std::pair<RunTime, Duration>>> served_;  // each server's last
-  PerScope<std::optional<RunTime>> half_broken_at_;                  // the last read so explained
   std::map<std::string, Violations> violations_;                     // by kind
   std::map<KnownWidth, Violations> known_;
   uint64_t bound_ = 0;

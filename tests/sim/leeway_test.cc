@@ -137,7 +137,7 @@ TEST_F(Leeways, ACutOffSiteCanNotTestItsOwnFreeze) {
   EXPECT_LT(extra_ms(kHostOfA, Scope::site, Ground::own_voters), 60);
 }
 
-TEST_F(Leeways, OnlyAPartialFaultLeavesAKnownDefectAndNoMoreThanTheDrift) {
+TEST_F(Leeways, AFaultOfAnotherSitesServerExcusesNothing) {
   const auto verdict = [&](Duration half_width) {
     WidthCheck check(scenario, nodes, leeway);
     check.admit({kHostOfB, now, now, Span{}.padded(half_width)});
@@ -149,8 +149,7 @@ TEST_F(Leeways, OnlyAPartialFaultLeavesAKnownDefectAndNoMoreThanTheDrift) {
   suffer({.action = Action::mtu}, {0}, 7s);
   run(13s);
   EXPECT_EQ(verdict(4900us), 0);
-  EXPECT_EQ(verdict(7900us), 1);
-  EXPECT_EQ(verdict(8100us), -1);
+  EXPECT_EQ(verdict(5100us), -1);
 }
 
 // The round trip between a and b is 16 ms, and 24 ms by way of c.
