@@ -19,7 +19,8 @@ std::vector<VoterRecord> records_in(ByteView bytes) {
 
 }  // namespace
 
-Scopes::Scopes(ServerId self, ByteView found, uint64_t seed) : self_(self), random_(seed) {
+Scopes::Scopes(ServerId self, ByteView found, uint64_t seed)
+    : self_(self), random_(seed), unreadable_(!found.empty() && records_in(found).empty()) {
   for (const VoterRecord& record : records_in(found))
     seats_.emplace(record.key, Seat{.voter = {record, random_()}});
 }

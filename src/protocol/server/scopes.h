@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -19,6 +20,9 @@ class Scopes {
  public:
   // `found` is what the disk holds of `take_records`, or empty.
   Scopes(ServerId self, ByteView found, uint64_t seed);
+
+  // True once, if that was no list of records. The disk must then be left as it is.
+  bool take_unreadable() { return std::exchange(unreadable_, false); }
 
   // Before each event.
   void advance(LocalTime now, Duration wall);
@@ -81,6 +85,7 @@ class Scopes {
 
   ServerId self_;
   Random random_;
+  bool unreadable_;
   std::map<ScopeKey, Seat> seats_;
   std::shared_ptr<const Roster> roster_;
   LocalTime now_;
