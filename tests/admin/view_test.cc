@@ -59,6 +59,8 @@ TEST(View, NamesAPathThatDropsLargePackets) {
   view.statuses[id_of("e2")].drops_large_to = {id_of("w1")};
   EXPECT_THAT(summarize_warnings(view),
               ElementsAre(HasSubstr("large packets are dropped from e2 to w1;")));
+  view.statuses[id_of("w1")].unheard = {id_of("e2")};
+  EXPECT_THAT(summarize_warnings(view), ElementsAre(HasSubstr("the link is cut")));
 }
 
 TEST(View, NamesSilentServersAndWhatTheirSiteStillGives) {

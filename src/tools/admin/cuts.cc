@@ -64,10 +64,11 @@ std::optional<std::string> cut_warning(const ClusterView& view) {
 }
 
 std::optional<std::string> mtu_warning(const ClusterView& view) {
+  const std::set<Cut> cuts = cuts_in(view);
   std::vector<std::string> paths;
   for (const auto& [server, status] : view.statuses) {
     for (const ServerId other : status.drops_large_to) {
-      if (!view.answered(other)) continue;
+      if (!view.answered(other) || cuts.contains(std::minmax(server, other))) continue;
       paths.push_back(fmt::format("from {} to {}", view.roster.find(server)->name,
                                   view.roster.find(other)->name));
     }
