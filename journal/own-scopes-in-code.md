@@ -40,3 +40,13 @@ the pin's furthest edge must be within D of the furthest of the cluster's span.
 A voter tells its tie when it is joined, and an anchor reports its wider spans with each probe. So the steerer can carry every tie of a site to each
 anchor's own instant, and take the second-best edges there. Had each anchor worked out its own span, the edges would be of different instants.
 Ties wait 2 s, since a vote of the hosts gives a far narrower span.
+
+## What the swarm found
+
+| find | cause | now |
+| --- | --- | --- |
+| Wrong spans after all servers returned on their founding disks. | Hosts gave the cluster its era back. A scope that began an era took that number, which it had had before. | It takes the cluster's number only if the register hasn't come from disks since that era began. |
+| A region began twice as wide as its geography. | Its first frame pinned only the site that answered first. | It waits for all sites, by the cluster's rule. |
+| A region whose floors are looser than the cluster's fell back on its tie. | Its first pins were wider than D. | The birth adds the steerer's longest round trip. |
+| A site whose servers' clocks all jumped waited for an era. | Its voters kept their tokens, so the steerer had only the ties from when it joined them. | Voters send their newest while they time a wait. |
+| A site that was frozen for 0.1 s stayed 60 ms wide. | Its spans could be read, so it never tried ties, and the wide spans replaced those. | A voter keeps a tie that is far better than its span, and offers it. |
