@@ -35,7 +35,7 @@ void Trust::resume(const HostMemory& memory, const PerScope<Era>& eras,
 // that has none.
 HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) const {
   HostReply rest{.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
-  if (!reply.own_scopes) return rest;
+  if (!reply.own_scopes || !memory_.own_scopes) return rest;
   if (!compared_ && reply.directory && reply.directory->home_servers == memory_.home_servers) {
     rest.directory = reply.directory;
     rest.directory->floor = 0ns;
