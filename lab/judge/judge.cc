@@ -396,9 +396,9 @@ std::optional<NodeId> Judge::site_steerer(SiteIndex site) const {
   return state_->claims.steerer({Scope::site, id_of(state_->scenario.sites[site].name)});
 }
 
-std::vector<Moment> Judge::last_second() const {
+std::vector<Moment> Judge::last_second(Scope scope) const {
   const std::scoped_lock lock(state_->mutex);
-  return state_->timelines.cluster().last_second();
+  return state_->timelines[scope].last_second();
 }
 
 std::string Judge::progress(RunTime now) const {

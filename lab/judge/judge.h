@@ -96,8 +96,9 @@ class Judge : public Audience {
   // A host whose clocks did go wrong has given up its span, so the next may be wider.
   void on_span_replaced(NodeId host);
   std::optional<NodeId> site_steerer(
-      SiteIndex site) const;                // the last to commit a frame of its scope
-  std::vector<Moment> last_second() const;  // by site; empty until a second is complete
+      SiteIndex site) const;  // the last to commit a frame of its scope
+  std::vector<Moment> last_second(
+      Scope scope = Scope::cluster) const;  // by site; empty until a second is complete
   // One line on the run so far.
   std::string progress(RunTime now) const;
   // Once all feeds are destroyed.

@@ -56,19 +56,25 @@ class Show : public Spectator {
         "second.\n");
     std::string heading = "second  steerer";
     for (const Site& site : testbed.scenario().sites) heading += fmt::format("{:>13}", site.name);
-    say("{}   trades", heading);
+    cut_off_ = testbed.scenario().sites.back().name;
+    say("{}{:>15}   trades", heading, "within " + cut_off_);
   }
 
   void on_second(RunTime now, const Judge& judge) override {
     std::string widths;
     for (const Moment& site : judge.last_second()) {
-      widths += fmt::format("{:>13}", fmt::format("±{:.3f} ms", site.max));
+      widths += fmt::format("{:>13}", fmt::format("±{:.3f} ms", site.max_of_all));
     }
+    if (const auto own = judge.last_second(Scope::site); !own.empty())
+      widths += fmt::format("{:>15}", fmt::format("±{:.3f} ms", own.back().max_of_all));
     say("{:>6}  {:<7}{} {:>8}", now / 1s, steerer_, widths, trades_.load());
   }
 
   void on_strike(const Strike& strike) override {
-    if (!strike.ended) {
+    if (strike.fault->action == Action::isolate) {
+      say("        >>> {:.3f} s: {} {}", to_seconds(strike.ended.value_or(strike.began)), cut_off_,
+          strike.ended ? "is back" : "is cut off: cluster time widens there, and its own holds");
+    } else if (!strike.ended) {
       crash_ = strike.began;
       crashed_ = std::exchange(steerer_, "none");
       say("        >>> {:.3f} s: the steerer, {}, is killed with SIGKILL", to_seconds(strike.began),
@@ -99,6 +105,7 @@ class Show : public Spectator {
   Epoch epoch_ = 0;
   std::string steerer_ = "none";
   std::string crashed_;
+  std::string cut_off_;  // the last site
   std::optional<RunTime> crash_;
 };
 
