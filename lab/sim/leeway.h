@@ -73,6 +73,7 @@ class Leeway {
     PerScope<Duration> excess;     // what exception 2 allows now
     PerScope<Duration> inherited;  // and allowed as the trouble began
     Duration way_back{};           // of the time from afar, if it has too few hosts of its own
+    int moves = 0;                 // of its region
   };
   struct View {
     std::vector<SiteState> sites;
@@ -115,6 +116,7 @@ class Leeway {
   void note_hits();
   void survey();
   void follow_votes(std::vector<Reach::Server>& members, const std::vector<Reach::Site>& sites);
+  int moves_of_region(SiteIndex site) const;
   Duration tie_cost(SiteIndex at, Ground ground) const;
   void mark(Strike& strike);
   void note_outage();

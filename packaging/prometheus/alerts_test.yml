@@ -403,7 +403,7 @@ tests:
       - series: 'spanclock_server_hosts_table_full{cluster_id="c"}'
         values: 0x4 1x10
       - series: 'spanclock_server_scope_steered{cluster_id="c", server="s1", kind="site", scope="east"}'
-        values: 0x20
+        values: 1x4 0x10
       - series: 'spanclock_server_scope_steered{cluster_id="c", server="s4", kind="site", scope="west"}'
         values: 0x20
       - series: 'spanclock_server_scope_steered{cluster_id="c", server="s5", kind="site", scope="west"}'

@@ -19,6 +19,8 @@ TestCluster::TestCluster(const ClusterShape& shape)
             std::to_string(shape.hosts),
             "--sites",
             std::to_string(shape.sites)} {
+  if (shape.feature_level)
+    argv_.insert(argv_.end(), {"--feature-level", std::to_string(*shape.feature_level)});
   if (shape.drift_ppm) argv_.insert(argv_.end(), {"--drift-ppm", std::to_string(*shape.drift_ppm)});
   up();
 }

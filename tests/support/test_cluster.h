@@ -15,6 +15,7 @@ struct ClusterShape {
   int hosts = 1;
   int sites = 1;
   std::optional<double> drift_ppm;  // nothing: the machine's clocks
+  std::optional<int> feature_level;
 };
 
 // Servers are s1, s2, ..., hosts h1, h2, ..., and sites a, b, ...

@@ -83,13 +83,15 @@ def change_while_mixed(nodes: Nodes) -> None:
                        "settings", "set", "--feature-level", higher)
 
 
-def roll_back_too_late(nodes: Nodes, name: str) -> None:
+def roll_back_too_late(nodes: Nodes, name: str, lone_in: str | None) -> None:
     state = nodes.folder / "servers" / name / "data/state"
     nodes.stop(name)
-    for kept in ("its disk and note", "nothing"):
+    # A voter's disk has a later format than that release reads.
+    for kept, remedy in (("its disk and note", "run the release that wrote it"),
+                         ("nothing", "upgrade this server")):
         before = state.exists() and state.read_bytes()
         nodes.start(OLD, name)
-        eventually(lambda: "upgrade this server" in nodes.admin(THIS, "status").stdout,
+        eventually(lambda: remedy in nodes.admin(THIS, "status").stdout,
                    f"a server of the old release that kept {kept} says why it waits")
         expect(nodes.admin(THIS, "status", "--check").returncode == 4, "the check fails")
         nodes.stop(name)
@@ -98,6 +100,10 @@ def roll_back_too_late(nodes: Nodes, name: str) -> None:
         for note in Path(nodes.manifest["runtime_dir"]).rglob(f"*-{name}.note"):
             note.unlink()
     nodes.start(THIS, name)
+    if lone_in:  # the site's only server has lost its time, and has too few hosts to trust
+        eventually(lambda: f"--site {lone_in} --trust-hosts" in nodes.admin(THIS, "status").stdout,
+                   "`status` names the command for that site")
+        nodes.ask(THIS, "recover", "--site", lone_in, "--trust-hosts", "--yes")
     nodes.await_health(THIS)
 
 
@@ -119,7 +125,7 @@ def upgrade(servers: int, sites_of_one: list[str]) -> None:
             expect_kept(before, nodes.ask(THIS, "status"))
             level = raise_level(nodes, THIS, sites_of_one)
             expect_refusal(nodes, OLD, "upgrade it", "settings", "set", "--poll-ms", "20")
-            roll_back_too_late(nodes, "s2")
+            roll_back_too_late(nodes, "s2", "b" if "b" in sites_of_one else None)
             new_stamp = str(nodes.stamp(THIS))
         expect(nodes.ask(THIS, "status")["era"] == before["era"], "the era goes on")
         expect(run(THIS, "utc", "convert", "--log", nodes.folder / "archive", old_stamp) == old_utc,

@@ -132,14 +132,14 @@ class Launch {
   }
 
   Result<> scopes_steered(Word word) {
-    if (word != Word::hosts_gone) return {};
+    if (word == Word::none) return {};
     TRY(steering());
     for (const OwnScope& scope : own_scopes(view_)) {
-      if (scope.steered && !scope.steering.tied) continue;
+      if (scope.steered && !(scope.steering.tied && word == Word::hosts_gone)) continue;
       // A word that leaves a wait shows that the wall clock went back.
       const auto& wait = scope.steering.wait;
       const bool dated = !scope.steering.word_pending || !wait || wait->left < 2s;
-      if (!dated || !scope.steering.word_pending)
+      if (word == Word::hosts_gone && (!dated || !scope.steering.word_pending))
         TRY(achieved(word_for(
             scope, dated ? Word::hosts_gone_walls_right : Word::hosts_gone_no_backups, 0ns)));
       return fail("the scope of {} has no time yet{}", scope.title(), waits_text(view_));

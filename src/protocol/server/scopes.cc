@@ -74,7 +74,7 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   if (now_ < seat.reader_until) claimed->reader = seat.reader;
   out.letters.push_back({from, *claimed});
   if (claimed->result == Claimed::Result::void_token) return false;
-  seat.holder = {from, claim.bid, now_, claim.standby};
+  seat.holder = {from, claim.bid, now_, claim.standby, claim.hosts_vouched};
   seat.awaits_disk.reset();
   if (claimed->result == Claimed::Result::saving) seat.awaits_disk = claim;
   if (claim.news) {
@@ -197,6 +197,12 @@ void Scopes::on_saved(ByteView records, Mail& out) {
       std::visit([&](const auto& held) { on_message(holder.server, held, out); }, *message);
     seat.holder = holder;  // which has not been heard again
   }
+}
+
+bool Scopes::hosts_vouched(ScopeKey key) const {
+  const auto seat = seats_.find(key);
+  return seat != seats_.end() && seat->second.holder.vouches_for_hosts &&
+         silence(seat->second.holder) < roster_->settings.takeover_after;
 }
 
 bool Scopes::sure(ScopeKey key) const {

@@ -52,6 +52,7 @@ class Scopes {
   void on_saved(ByteView records, Mail& out);
 
   bool sure(ScopeKey key) const;
+  bool hosts_vouched(ScopeKey key) const;
   std::vector<ScopeSteering> status() const;
 
  private:
@@ -61,6 +62,7 @@ class Scopes {
     Bid bid;
     LocalTime heard;
     bool standby = false;
+    bool vouches_for_hosts = false;
   };
 
   struct Seat {

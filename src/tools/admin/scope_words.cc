@@ -8,7 +8,7 @@ ScopeWords::ScopeWords(const ScopeWord& word) : named_(true), open_{{word.key, {
 
 ScopeWords::ScopeWords(Word word, Duration down_for, const ClusterView& view) {
   if (view.roster.settings.feature_level < kOwnScopesLevel) return;
-  if (!ends_old_spans(word) && down_for == 0ns) return;
+  if (word == Word::none && down_for == 0ns) return;
   for (const Member& member : view.roster.members) {
     const auto beside = [&](const Member& other) {
       return other.site == member.site && view.answered(other.id());
@@ -19,8 +19,8 @@ ScopeWords::ScopeWords(Word word, Duration down_for, const ClusterView& view) {
     for (const Scope kind : {Scope::region, Scope::site}) {
       const ScopeKey key{kind, view.roster.settings.scopes_of(member.site_id())[kind]};
       if (key.id == 0) continue;
-      open_[key].word = ends_old_spans(word) ? ScopeWord{.key = key, .word = word}
-                                             : ScopeWord{.key = key, .down_for = down_for};
+      open_[key].word = {.key = key, .word = word};
+      if (down_for > 0ns && !ends_old_spans(word)) open_[key].word.down_for = down_for;
     }
   }
 }
@@ -41,19 +41,26 @@ bool ScopeWords::follow(ServerId server, const ScopeSteering& scope, Errand& err
   if (word.ticket != 0 && scope.ticket_spent == word.ticket) {
     if (named_) refusal_ = scope.refusal;
     // An era may have minutes to wait for the wall clocks, which `status` counts down.
-    const bool later = !word.down_for && scope.wait && scope.wait->left.value_or(1h) > 2s;
-    return !scope.word_pending || later;
+    const bool later =
+        ends_old_spans(word.word) && scope.wait && scope.wait->left.value_or(1h) > 2s;
+    return word.old_voters_down ? !refusal_.empty() : !scope.word_pending || later;
   }
   if (errand.era != 0 && scope.era > errand.era) return true;
-  if (named_ && scope.ticket != word.ticket) {
+  if (word.old_voters_down && scope.generation > errand.generation.value_or(scope.generation)) {
+    // That ended the change and the term, so the rest of the word is for the next.
+    word.old_voters_down = false;
+    if (word.word == Word::none && !word.down_for) return true;
+  } else if (named_ && scope.ticket != word.ticket) {
     refusal_ = "the scope's steerer or voters have changed meanwhile; see `spanclock status`";
     return true;
   }
-  const bool needless = word.down_for ? scope.creditable == 0ns : !scope.tied;
+  const bool needless =
+      word.down_for ? scope.creditable == 0ns : !(scope.tied && ends_old_spans(word.word));
   if (!named_ && scope.steered && needless) return true;
   word.ticket = scope.ticket;
   errand.steerer = server;
   errand.era = scope.era;
+  errand.generation = scope.generation;
   return false;
 }
 

@@ -32,7 +32,8 @@ class ScopeWords {
   struct Errand {
     ScopeWord word;
     ServerId steerer = 0;
-    uint64_t era = 0;  // when the word was sent
+    uint64_t era = 0;  // when the word was sent, as is the next
+    std::optional<Generation> generation;
   };
 
   // Whether that ends the errand.
