@@ -16,13 +16,13 @@ enum class Fitness : uint8_t {
   sound,
   recovering,
   half_connected,
-  // These are fitted around the others, and get no pin that would cost those any width.
+  // These are fitted around the others, and pay for their own links.
   alone,
   trails,
   slow_site,
   slow,
-  // These get no pin.
   cut_off,
+  // These get no pin.
   unrelated,
   strained,
   runs_ahead,
@@ -33,7 +33,7 @@ enum class Fitness : uint8_t {
 };
 
 constexpr bool shares_distance(Fitness fitness) { return fitness < Fitness::alone; }
-constexpr bool may_be_pinned(Fitness fitness) { return fitness < Fitness::cut_off; }
+constexpr bool may_be_pinned(Fitness fitness) { return fitness < Fitness::unrelated; }
 constexpr bool blames_clock(Fitness fitness) {
   return fitness >= Fitness::strained && fitness <= Fitness::clock_fault;
 }
