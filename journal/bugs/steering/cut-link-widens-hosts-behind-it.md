@@ -4,6 +4,6 @@ Found by a tester of the fixes to steering, a model. In a site of three, one ser
 
 **Cause.** [One end pays for a cut link](cut-links-pass-for-distance.md), and here it is one of the two servers that the host reaches. The steerer doesn't know whom hosts reach.
 
-**Open, for lack of time.** The fix stays, since without it every host of the site widens, and this one still had 5.3 ms.
+**Rule: of two ends that are alike, the one that hosts ask far less gives way.** The host stayed at 0.2 ms. If each end has hosts that the other lacks, one group still widens: only a server that may lie relates the two.
 
-**Test.** The case `cut_link_widens_hosts_behind_it`, which is expected to fail.
+**Test.** The case `cut_link_widens_hosts_behind_it`.

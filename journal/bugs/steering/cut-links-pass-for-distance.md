@@ -12,9 +12,9 @@ No anchor is left out as strained in favour of two that can't reach each other. 
 
 **Cost.** All still widen for the first 5 s. A host that reaches only the paying end and the third anchor [widens twice as fast as before](cut-link-widens-hosts-behind-it.md).
 
-**Open between sites: tried, and undone.** The same rule for an anchor with no fresh link to any other site kept hosts under 3 ms in both scenes. But it
+**Between sites: tried, and undone.** The same rule for an anchor with no fresh link to any other site kept hosts under 3 ms in both scenes. But it
 [cost sound sites their own scope](../scopes/congested-wan-costs-a-site-its-scope.md), which was worse. Nor did it help where a whole site reaches just one server of all the others, since its anchors each have a fresh link.
 
-What is left to try: judge a link by its last answered poll rather than by the age of its best messages, and choose a site's anchors for its own scope apart from the cluster's.
+**Rule: [a link is judged by its last answered poll](../../whoever-has-the-fault-pays.md)**, and the anchor that gives way is lent a pin now and then, which keeps its site's scope. This replaces the first rule too.
 
-Tests: `one_cut_link_widens_the_site`. Expected to fail: `one_cut_off_anchor_widens_all`, `two_cut_off_anchors_widen_all` and `site_that_reaches_one_server_widens_all`.
+Tests: `one_cut_link_widens_the_site`, `one_cut_off_anchor_widens_all`, `two_cut_off_anchors_widen_all` and `site_that_reaches_one_server_widens_all`.
