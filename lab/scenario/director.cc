@@ -23,6 +23,7 @@ struct Orders {
   bool paused = false;
   std::optional<double> drift_ppm;
   double storm = 0;
+  uint32_t replays = 0;
   std::optional<Duration> fsync;
 };
 
@@ -273,6 +274,7 @@ class Director::Play {
         if (std::abs(fault.ppm) > scenario_.settings.oscillator_ppm) node.bent = node.wild = true;
         break;
       case Action::storm:
+        orders.replays += fault.replays;
         orders.storm += fault.requests_per_s / static_cast<double>(strike.targets.size());
         break;
       case Action::slow_disk:
@@ -311,6 +313,7 @@ class Director::Play {
     if (was.up && !is.up) stage_.kill(id);
     if (orders.drift_ppm != old.drift_ppm)
       stage_.set_drift(id, orders.drift_ppm.value_or(own_drift_[id]));
+    if (orders.replays != old.replays) stage_.set_replays(id, orders.replays);
     if (orders.storm != old.storm) stage_.set_storm(id, orders.storm);
     if (orders.fsync != old.fsync) stage_.set_fsync(id, orders.fsync);
     if (!was.up && is.up) {

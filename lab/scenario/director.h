@@ -30,6 +30,8 @@ class Stage {
   virtual void jump(NodeId node, WhichClock clock, Duration by) = 0;
   virtual void set_drift(NodeId node, double ppm) = 0;  // for `drift`, and for the "flip" pattern
   virtual void set_storm(NodeId server, double requests_per_s) = 0;
+  // Its storm is to repeat the next so many requests that hosts send it. Only in the simulator.
+  virtual void set_replays(NodeId /*server*/, uint32_t /*requests*/) {}
   virtual void set_fsync(NodeId server, std::optional<Duration> takes) = 0;
   // Asks the cluster until it acknowledges, or until the next call for that server.
   virtual void set_member(NodeId server, bool member) = 0;

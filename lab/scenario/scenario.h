@@ -179,6 +179,7 @@ struct Fault {
   Duration by{};                       // jump
   double ppm = 0;                      // drift
   double requests_per_s = 0;           // storm
+  uint32_t replays = 0;                // storm
   Duration fsync{};                    // slow-disk
   SiteIndex site = 0;                  // add-server
   std::vector<std::string> anchor_sites;

@@ -8,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "protocol/responder/admission.h"
 #include "support/basics.h"
 
 namespace sc::test {
@@ -52,6 +53,27 @@ INSTANTIATE_TEST_SUITE_P(Families, Lanes,
                          testing::Values(std::pair{"127.0.0.1:0", "127.0.0.1:0"},
                                          std::pair{"[::1]:0", "[::1]:0"},
                                          std::pair{"[::]:0", "127.0.0.1:0"}));
+
+TEST_P(Lanes, TheKernelFindsEachTicketAndKeepsAHostToOneThread) {
+  std::vector<Ticket> tickets(Admission::kMostKeys * 3 * kScopes.size());
+  for (size_t n = 0; n < tickets.size(); ++n) tickets[n] = (n + 1) * 1'000'003;
+  ASSERT_EQ(error_of(sort_by_ticket(lanes, tickets)), "(no error)");
+  UdpSocket host = UdpSocket::open(source).value();
+  const auto socket_for = [&](Ticket ticket, size_t size) {
+    Bytes request(size - kMacSize);
+    put_ticket(request, ticket);
+    request.resize(size);
+    return static_cast<int>(lane_of(host, request));
+  };
+  const int common = static_cast<int>(lane_of(host, Bytes{}));
+  EXPECT_EQ(common % 2, 0);
+  for (const size_t size : {kTimePacket, kDirectoryPacket, kDirectoryPacketOf040}) {
+    for (const Ticket ticket : tickets) {
+      ASSERT_EQ(socket_for(ticket, size), common + 1);
+      ASSERT_EQ(socket_for(ticket + 1, size), common);
+    }
+  }
+}
 
 TEST_P(Lanes, TheKernelSortsByClusterAndSource) {
   UdpSocket member = UdpSocket::open(source).value();

@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "common/base/vectors.h"
 #include "fixture.h"
+#include "protocol/responder/admission.h"
 
 namespace sc::test {
 namespace {
@@ -57,9 +59,12 @@ class Remote : public testing::Test {
     }
     if (timeless.contains(server)) service.times = {};
     if (alter) alter(service);
+    tickets = admission.review(service, server_keys(), kNow).value_or(tickets);
+    if (flooded.contains(server) && !has(tickets, ticket_in(request.bytes))) return;
     ReplyBuffer buffer;
     const ByteView reply =
         responder.respond(request.bytes, kNow.ticks - queued, kNow, service, buffer).reply;
+    admission.on_request(key_of(reply).value_or(HostKeyName{}));
     replies.emplace_back(reply.begin(), reply.end());
     for (int copy = 0; copy < 2; ++copy) reader.on_packet(reply, now(), out);
   }
@@ -77,6 +82,9 @@ class Remote : public testing::Test {
   std::shared_ptr<Roster> roster = roster_of({{"a", 3}, {"b", 1}});
   std::shared_ptr<Roster> stray_roster;
   Responder responder{server_keys()};
+  Admission admission;
+  std::vector<Ticket> tickets;
+  std::set<uint16_t> flooded;  // they lose requests without a good ticket
   RemoteRead reader{host_keys(), id_of("a"), {Address::v4(1, 0), Address::v4(1, 1)}, "cluster", 1};
   ClusterTime time = kNoon;
   Duration error{};  // of the first server
@@ -98,6 +106,22 @@ TEST_F(Remote, ALaterReadTakesTwoRequests) {
   requests = 0;
   EXPECT_LT(width(), 100us);
   EXPECT_EQ(requests, 2);
+}
+
+TEST_F(Remote, AReaderThatHasReadOutlastsAFlood) {
+  EXPECT_TRUE(read());
+  flooded = {1, 2, 3};
+  for (const Duration wrong : std::vector<Duration>{0s, 1h, -1h, 1h, 0s}) {
+    error = wrong;
+    time += 1min;
+    EXPECT_LT(width(), 150us);
+    EXPECT_EQ(silences, 0);
+  }
+  open("a");
+  EXPECT_TRUE(read()) << "one server's reply lets a new reader in at the others";
+  flooded.insert(0);
+  open("a");
+  EXPECT_FALSE(read());
 }
 
 TEST_F(Remote, ASiteWithItsOwnSteererIsReadInItsOwnEraWithoutClusterTime) {

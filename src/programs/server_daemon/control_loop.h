@@ -12,6 +12,7 @@
 #include "programs/server_daemon/holdings.h"
 #include "programs/server_daemon/reply_thread.h"
 #include "programs/server_daemon/reporter.h"
+#include "programs/server_daemon/ticket_thread.h"
 #include "programs/server_daemon/utc_log_thread.h"
 #include "protocol/server/server.h"
 #include "tools/monitor/monitor.h"
@@ -52,6 +53,7 @@ class ControlLoop {
   void take_packets(std::span<const Received> batch);
   void take_saved();
   void take_handbacks();
+  void review_tickets(const Instant& now);
   void take_keys();
   void consult_reference();
   void run_timer(const Now& now);
@@ -90,6 +92,8 @@ class ControlLoop {
   DiskThread disk_;
   UtcLogThread utc_log_;
   FleetThread fleet_;
+  Admission admission_;
+  TicketThread tickets_;
   std::deque<ReplyThread> repliers_;
   std::optional<ServerSnapshot> first_snapshot_;
   Latest<std::shared_ptr<Monitor>> monitor_;

@@ -85,7 +85,7 @@ Result<> run_server(const ServerConfig& config, const ServerKeys& keys) {
   const std::string greeting = fmt::format(
       "server {} of site {} listens on {} and the next port; cluster {:016x}, reply threads: {}",
       config.self.name, config.self.site, holdings.host_sockets.front().local().text(),
-      keys.cluster, holdings.host_sockets.size());
+      keys.cluster, holdings.reply_threads());
   ControlLoop loop(std::move(holdings), reporter);
   // Any local user can take that port, and the cluster must not lose a member for it.
   const Result<> http = config.http ? loop.serve_http(*config.http) : Result<>{};

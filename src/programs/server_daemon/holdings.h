@@ -21,11 +21,13 @@ struct Holdings {
   NoteFile note_file;
   Clock clock;
   ControlPort control_port;
-  std::vector<UdpSocket> host_sockets;  // one for each reply thread
+  std::vector<UdpSocket> host_sockets;  // two for each reply thread: see sort_by_ticket
   XdpPort xdp;                          // empty without `xdp_interface`
   SeedList seeds;
   std::optional<ChronyClient> chrony;
   Path utc_log_dir;
+
+  size_t reply_threads() const { return host_sockets.size() / 2; }
 };
 
 // Changes no stored state, so a server that can't start loses nothing.

@@ -14,6 +14,8 @@ using Program = std::vector<sock_filter>;
 constexpr uint32_t kChannelOffset = 1;
 constexpr uint32_t kClusterOffset = 2;  // in a Header, after the version and the channel
 constexpr uint32_t kPortMixer = 0x9e3779b1;
+constexpr sock_filter kLoadIndex{BPF_MISC | BPF_TXA, 0, 0, 0};
+constexpr sock_filter kReturn{BPF_RET | BPF_A, 0, 0, 0};
 
 // As the filter machine loads it: big-endian.
 uint32_t word_at(ByteView bytes, size_t offset) {
@@ -59,6 +61,22 @@ void load_source(Program& program) {
                  });
 }
 
+// Returns the index register, plus one if the accumulator is among `tickets`. It searches only one
+// run of them, since a flood pays for each comparison.
+void find_ticket(Program& program, std::span<const Ticket> tickets) {
+  constexpr size_t kRun = 48;
+  while (!tickets.empty()) {
+    const auto run = tickets.first(std::min(kRun, tickets.size()));
+    tickets = tickets.subspan(run.size());
+    auto to_found = static_cast<uint8_t>(run.size() + 2);
+    program.push_back({BPF_JMP | BPF_JGT, static_cast<uint8_t>(to_found + 3), 0, run.back()});
+    for (const Ticket ticket : run) program.push_back({BPF_JMP | BPF_JEQ, --to_found, 0, ticket});
+    program.insert(program.end(),
+                   {kLoadIndex, kReturn, kLoadIndex, step(BPF_ALU | BPF_OR, 1), kReturn});
+  }
+  program.insert(program.end(), {kLoadIndex, kReturn});
+}
+
 bool attach(const UdpSocket& socket, int option, Program program) {
   const sock_fprog attachment{static_cast<uint16_t>(program.size()), program.data()};
   return setsockopt(socket.fd(), SOL_SOCKET, option, &attachment, sizeof(attachment)) == 0;
@@ -101,7 +119,7 @@ Result<> sort_into_lanes(const std::vector<UdpSocket>& lanes, ClusterId cluster,
   }
   require(program, step(BPF_LD | BPF_B | BPF_ABS, kChannelOffset), BPF_JEQ,
           static_cast<uint32_t>(Channel::server), Lane::strangers);
-  program.push_back(step(BPF_MISC | BPF_TXA));
+  program.push_back(kLoadIndex);
   for (const Address& member : members) {
     program.push_back({BPF_JMP | BPF_JEQ, 0, 1, word_at(member.ip, kIpv4Offset)});
     program.push_back(choose(Lane::other_paths));
@@ -110,6 +128,35 @@ Result<> sort_into_lanes(const std::vector<UdpSocket>& lanes, ClusterId cluster,
 
   if (!attach(lanes.front(), SO_ATTACH_REUSEPORT_CBPF, std::move(program))) {
     return fail("the kernel won't sort control traffic ({}), so a flood could crowd it out",
+                last_error());
+  }
+  return {};
+}
+
+Result<> sort_by_ticket(const std::vector<UdpSocket>& port, std::span<const Ticket> tickets) {
+  Program program;
+  load_source(program);
+  program.insert(program.end(),
+                 {
+                     // The source picks a thread, whose first socket goes into the index register.
+                     step(BPF_ALU | BPF_MUL, kPortMixer),
+                     step(BPF_ALU | BPF_RSH, 16),
+                     step(BPF_ALU | BPF_MOD, static_cast<uint32_t>(port.size() / 2)),
+                     step(BPF_ALU | BPF_LSH, 1),
+                     step(BPF_MISC | BPF_TAX),
+                     // As `ticket_in`.
+                     step(BPF_LD | BPF_LEN),
+                     {BPF_JMP | BPF_JGE, 2, 0, kTimePacket},
+                     kLoadIndex,
+                     kReturn,
+                     {BPF_JMP | BPF_JGE, 2, 0, kDirectoryPacket},
+                     step(BPF_LD | BPF_ABS, ticket_offset(kTimePacket)),
+                     step(BPF_JMP | BPF_JA, 1),
+                     step(BPF_LD | BPF_ABS, ticket_offset(kDirectoryPacket)),
+                 });
+  find_ticket(program, tickets);
+  if (!attach(port.front(), SO_ATTACH_REUSEPORT_CBPF, std::move(program))) {
+    return fail("the kernel won't sort hosts' requests ({}), so a flood could crowd them out",
                 last_error());
   }
   return {};

@@ -3,12 +3,14 @@
 // The control port is four sockets, and the kernel sorts each datagram into one of them. A flood
 // thus overflows a queue of its own, and never the one that carries heartbeats. The sorting looks
 // only at what a datagram claims: it decides priority, and authenticates nothing.
+// The hosts' port is sorted likewise, by tickets.
 
 #include <vector>
 
 #include "common/wire/keys.h"
 #include "platform/os/udp.h"
 #include "protocol/cluster/roster.h"
+#include "protocol/sync/ticket.h"
 
 namespace sc {
 
@@ -31,5 +33,9 @@ Result<UdpSocket> open_for_sending(const Address& local);
 // members' datagrams come from.
 Result<> sort_into_lanes(const std::vector<UdpSocket>& lanes, ClusterId cluster,
                          const std::vector<Address>& members);
+
+// `port` is from one `open_shared_port`, with two sockets for each reply thread. The second of each
+// pair gets the requests that bear one of `tickets`, which are in rising order.
+Result<> sort_by_ticket(const std::vector<UdpSocket>& port, std::span<const Ticket> tickets);
 
 }  // namespace sc

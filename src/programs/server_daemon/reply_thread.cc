@@ -39,11 +39,13 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   return *this;
 }
 
-ReplyThread::ReplyThread(UdpSocket socket, std::vector<XdpSource> sources, ThreadClock clock,
-                         const Briefing& first, const Waker& control, FleetThread::Inlet& fleet)
+ReplyThread::ReplyThread(const UdpSocket& common, const UdpSocket& ticketed,
+                         std::vector<XdpSource> sources, ThreadClock clock, const Briefing& first,
+                         const Waker& control, FleetThread::Inlet& fleet)
     : control_(&control),
       fleet_(&fleet),
-      socket_(std::move(socket)),
+      common_(&common),
+      ticketed_(&ticketed),
       sources_(std::move(sources)),
       clock_(std::move(clock)),
       keys_(first.keys),
@@ -61,7 +63,7 @@ ReplyThread::~ReplyThread() {
 void ReplyThread::run() {
   name_this_thread("reply");
   lower_this_thread(kNiceSteps);
-  std::vector<pollfd> fds{{socket_.fd(), POLLIN}, {stop_.fd(), POLLIN}};
+  std::vector<pollfd> fds{{common_->fd(), POLLIN}, {ticketed_->fd(), POLLIN}, {stop_.fd(), POLLIN}};
   for (const XdpSource& source : sources_) fds.push_back({source.queue.fd(), POLLIN});
   // Or else a lease could run out within one time slice of the kernel's thread that receives.
   if (!sources_.empty()) hasten_this_thread();
@@ -97,9 +99,11 @@ bool ReplyThread::serve_sources() {
     more = more || batch.size() == kBatch;
   }
   // Even an empty batch samples the wall clock, which later stamps are placed by.
-  const auto batch = socket_.receive(requests_);
-  serve(batch, nullptr);
-  return more || batch.size() == kBatch;
+  const auto known = ticketed_->receive(requests_);
+  serve(known, nullptr);
+  const auto others = common_->receive(requests_);
+  if (!others.empty()) serve(others, nullptr);
+  return more || known.size() == kBatch || others.size() == kBatch;
 }
 
 void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue) {
@@ -141,6 +145,8 @@ void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue,
       response.handback->from = request.from;
       handbacks_.push(*response.handback);
     }
+    const auto key = key_of(response.reply);
+    if (key && key != last_key_ && used_keys_.push(*key)) last_key_ = key;
     pass_on(std::move(response.sighting), request.from);
     if (response.reply.empty()) continue;
     if (!queue) {
@@ -150,7 +156,7 @@ void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue,
     }
   }
   if (queue) queue->flush();
-  counts_.unsent += count - socket_.send({sendings.data(), count});
+  counts_.unsent += count - common_->send({sendings.data(), count});
 }
 
 void ReplyThread::pass_on(std::optional<Sighting>&& sighting, const Address& from) {
@@ -183,6 +189,7 @@ void ReplyThread::report_load(Duration busy, Duration over) {
   }
   const double load = static_cast<double>(busy.count()) / static_cast<double>(over.count());
   crowded_ = load > (crowded_ ? kCalmLoad : kCrowdedLoad);
+  last_key_.reset();
   responder_.on_load(load, over);
   counts_.responder = responder_.counts();
   counts_.busy += busy;

@@ -12,6 +12,7 @@
 #include "platform/xdp/queue.h"
 #include "programs/server_daemon/fleet_thread.h"
 #include "programs/server_daemon/handoff.h"
+#include "protocol/responder/admission.h"
 #include "protocol/responder/responder.h"
 
 namespace sc {
@@ -48,21 +49,26 @@ struct XdpSource {
 class ReplyThread {
  public:
   static constexpr size_t kQueuedHandbacks = 64;
+  static constexpr size_t kQueuedKeys = 64;
 
-  // `control` is woken when the clocks leave the baseline. It and `fleet` must outlive this.
-  ReplyThread(UdpSocket socket, std::vector<XdpSource> sources, ThreadClock clock,
-              const Briefing& first, const Waker& control, FleetThread::Inlet& fleet);
+  // `control` is woken when the clocks leave the baseline. It, the sockets and `fleet` must outlive
+  // this.
+  ReplyThread(const UdpSocket& common, const UdpSocket& ticketed, std::vector<XdpSource> sources,
+              ThreadClock clock, const Briefing& first, const Waker& control,
+              FleetThread::Inlet& fleet);
   ReplyThread(const ReplyThread&) = delete;
   ReplyThread& operator=(const ReplyThread&) = delete;
   ~ReplyThread();
 
-  // These three are for the control thread.
+  // These four are for the control thread.
   void brief(const Briefing& briefing) { briefing_.put(briefing); }
   std::optional<Handback> next_handback() { return handbacks_.pop(); }
+  std::optional<HostKeyName> next_used_key() { return used_keys_.pop(); }
   const ReplyCounts& counts() { return published_counts_.get(); }
 
  private:
-  static constexpr size_t kBatch = XdpQueue::kBatch;
+  static constexpr size_t kBatch = kRequestsPerTurn;
+  static_assert(kBatch == XdpQueue::kBatch);
   static constexpr size_t kLargestGroup = kBatch / 4;
 
   void run();
@@ -79,6 +85,7 @@ class ReplyThread {
 
   Latest<Briefing> briefing_;
   BoundedQueue<Handback, kQueuedHandbacks> handbacks_;
+  BoundedQueue<HostKeyName, kQueuedKeys> used_keys_;
   Latest<ReplyCounts> published_counts_;
   const Waker* control_;
   FleetThread::Inlet* fleet_;
@@ -86,7 +93,8 @@ class ReplyThread {
   std::atomic<bool> stopping_ = false;
 
   // The thread's own.
-  UdpSocket socket_;
+  const UdpSocket* common_;  // also sends all replies
+  const UdpSocket* ticketed_;
   std::vector<XdpSource> sources_;
   ThreadClock clock_;
   std::shared_ptr<const ServerKeys> keys_;
@@ -94,6 +102,7 @@ class ReplyThread {
   ReceiveBuffer requests_{kBatch};
   std::array<ReplyBuffer, kLargestGroup> replies_{};
   ReplyCounts counts_;
+  std::optional<HostKeyName> last_key_;  // passed on in this load period
   bool crowded_ = false;
 
   std::thread thread_;
