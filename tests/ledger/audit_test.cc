@@ -176,6 +176,18 @@ TEST_F(Audit, ANarrowerScopeSharpensTheResolutionButExcusesNoContradiction) {
   EXPECT_EQ(findings.resolution_ns, 190);
 }
 
+TEST_F(Audit, TheResolutionSpeaksOnlyOfThePairsThatWereJudged) {
+  // The last event is provably 6 ns before the first, which it follows through the others.
+  EXPECT_EQ(outcome_of("id,after,earliest_ns,latest_ns\n"
+                       "a,,30,32\nb,a,28,30\nc,b,26,28\nd,c,24,26\ne,d,22,24\n"),
+            "0/4/0");
+  EXPECT_THAT(to_text(findings), HasSubstr("0.000004 ms. Directly linked events"));
+  outcome_of("earliest_ns,latest_ns\n30,32\n31,33\n");
+  add_file("earliest_ns,latest_ns\n1,3\n2,4\n");
+  EXPECT_EQ(outcome(), "0/2/0");
+  EXPECT_THAT(to_text(findings), HasSubstr("0.000001 ms. Events of one file"));
+}
+
 TEST_F(Audit, WhatCannotBeComparedHasNoResolution) {
   EXPECT_EQ(outcome_of("id,after,earliest_ns,latest_ns\na,,1,5\nb,a,3,6\n"), "0/1/0");
   EXPECT_EQ(findings.resolution_ns, 2);
@@ -260,6 +272,8 @@ TEST_F(Audit, TheCommandJoinsOnlyWhatFitsTogether) {
   EXPECT_THAT(join(2), HasSubstr("rounded"));
   std::ofstream(options.paths[1]) << first;
   EXPECT_THAT(join(2), HasSubstr("/1:1: this is not a line that"));
+  std::filesystem::resize_file(options.paths[1], 0);  // as a check that was refused leaves it
+  EXPECT_THAT(join(2), HasSubstr("/1: this has no report"));
 }
 
 TEST_F(Audit, PairsAreAnsweredAsEachAloneWouldBe) {

@@ -88,6 +88,7 @@ Result<std::vector<Part>> read_parts(const std::vector<std::string>& paths) {
   for (const std::string& path : paths) {
     const std::string all = TRY(read_small_file(path));
     std::string_view text = all;
+    const size_t before = parts.size();
     for (uint64_t number = 1; !text.empty(); ++number) {
       const std::string_view line = trimmed(take_line(text));
       if (line.empty()) continue;
@@ -97,6 +98,9 @@ Result<std::vector<Part>> read_parts(const std::vector<std::string>& paths) {
                     part.name, parts[0].name);
       parts.push_back(std::move(part));
     }
+    if (parts.size() == before)
+      return fail("{}: this has no report. Was the check of that part refused?",
+                  Source{path}.name());
   }
   if (parts.empty()) return fail("there are no reports to join");
   std::ranges::stable_sort(parts, {}, [](const Part& part) { return part.outline.seqs; });

@@ -121,10 +121,17 @@ std::string dumped(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
-std::string resolution_line(uint64_t ns, bool serial) {
+// What a resolution covers. Along a chain of references, reversals can add up to more.
+std::string_view judged_pairs(bool serial, By by = By::seq, size_t files = 1) {
+  if (by == By::after) return serial ? "Directly linked stamps" : "Directly linked events";
+  if (by == By::file && files > 1) return serial ? "Stamps of one file" : "Events of one file";
+  return serial ? "Stamps" : "Events";
+}
+
+std::string resolution_line(uint64_t ns, std::string_view pairs) {
   if (ns == kNoResolution) return "Resolution: none, since some events can't be compared.\n";
   return fmt::format("Resolution: {}. {} further apart than that are in the claimed order.\n",
-                     milliseconds(ns), serial ? "Stamps" : "Events");
+                     milliseconds(ns), pairs);
 }
 
 Json json_of_resolution(uint64_t ns) { return ns == kNoResolution ? Json() : Json(ns); }
@@ -152,7 +159,7 @@ std::string to_text(const Joined& joined) {
   if (joined.unlisted > 0)
     text += fmt::format("Unlisted: {} of them prove nothing, since {}.\n", joined.unlisted,
                         kUnlistedReason);
-  return text + resolution_line(joined.resolution_ns, joined.serial) +
+  return text + resolution_line(joined.resolution_ns, judged_pairs(joined.serial)) +
          conclusion(joined.verdict, joined.serial);
 }
 
@@ -181,7 +188,8 @@ std::string to_text(const Findings& findings) {
     text += fmt::format("Unlisted: {} of them prove nothing, since {}. The first is\n{}{}",
                         findings.unlisted, kUnlistedReason, line_of(*findings.first_unlisted),
                         kUnlistedRemedy);
-  text += resolution_line(findings.resolution_ns, findings.serial);
+  text += resolution_line(findings.resolution_ns,
+                          judged_pairs(findings.serial, findings.by, findings.files));
   text += line_of(findings.neighbours);
   text +=
       fmt::format("Claims: {} proved, {} unproved, {} contradicted{}.\n", findings.proved,
