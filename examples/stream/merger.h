@@ -44,14 +44,14 @@ class Merger {
     if (message.kind == Kind::hello) return join(session, message, now);
     if (session.member == nullptr) return std::nullopt;
     Member& member = *session.member;
-    if (member.session != session.number ||
-        (message.kind == Kind::event && message.id.time <= frontier_)) {
+    if (member.session != session.number || !accepts(message)) {
       session.member = nullptr;
       return Message{Kind::fenced};
     }
     if (message.kind == Kind::event) {
       held_[slice_of(message.id.time)].push_back({message.id, message.value});
       ++member.accepted;
+      ++held_count_;
       return std::nullopt;
     }
     if (message.id.time > member.mark) {
@@ -82,21 +82,33 @@ class Merger {
       });
       slice = slice->second.empty() ? held_.erase(slice) : std::next(slice);
     }
+    held_count_ -= out.size();
     return out;
   }
 
  private:
   // An acknowledgement for each watermark would double the packets.
   static constexpr auto kAckEvery = 5ms;
+  // If nobody takes the stream, writers are refused before memory runs out.
+  static constexpr size_t kMostHeld = 1 << 22;
+  static constexpr int kUniqueBits = 54;
 
   static int64_t slice_of(spanclk::Time time) { return time.time_since_epoch() / 250us; }
+
+  bool accepts(const Message& message) const {
+    if (message.kind != Kind::event) return message.kind == Kind::mark;
+    return message.id.time > frontier_ && message.id.unique >> kUniqueBits == 0 &&
+           held_count_ < kMostHeld;
+  }
 
   Message join(Session& session, const Message& hello, Steady::time_point now) {
     if (hello.id.unique != scope_) return {Kind::unrelated};
     Member& member = members_[hello.value];
-    if (member.session == 0) joined_.push_back(&member);
+    if (member.session == 0) {
+      joined_.push_back(&member);
+      member.rose = now;  // only here, or repeated hellos could hold the frontier for good
+    }
     member.session = ++sessions_;  // which fences its old connection
-    member.rose = now;
     session = {&member, member.session, now};
     return {Kind::welcome, {}, member.accepted};
   }
@@ -108,6 +120,7 @@ class Merger {
   uint64_t sessions_ = 0;
   spanclk::Time frontier_;
   std::map<int64_t, std::vector<Event>> held_;
+  size_t held_count_ = 0;
 };
 
 }  // namespace stream

@@ -68,6 +68,8 @@ class Sender {
       say_hello();
       return;
     }
+    if (message.kind != Kind::welcome && message.kind != Kind::ack)
+      throw std::runtime_error("what answers at that address is not a merger");
     if (message.value < acked_ || message.value > acked_ + sent_)
       throw std::runtime_error("the merger has lost count of this writer's events");
     for (; acked_ < message.value; ++acked_, --sent_) unacked_.pop_front();
@@ -80,13 +82,15 @@ class Sender {
   // While the clock refuses, payloads wait.
   void stamp() {
     for (spanclock_id id{}; joined_ && sent_ < unacked_.size(); ++sent_) {
-      if (spanclock_writer_begin(writer_.handle(), 0, &id, nullptr) != SPANCLOCK_OK) return;
+      if (spanclock_writer_begin(writer_.handle(), last_ns_, &id, nullptr) != SPANCLOCK_OK) return;
+      last_ns_ = id.time_ns;
       link_->put({Kind::event, spanclk::Id(id), unacked_[sent_]});
       writer_.end(spanclk::Id(id));
     }
   }
 
   spanclk::Writer writer_;
+  int64_t last_ns_ = 0;  // ids rise by themselves only within one thread
   sockaddr_in merger_;
   Message hello_;
   std::unique_ptr<Link> link_;

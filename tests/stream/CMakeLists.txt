@@ -1,3 +1,6 @@
+spanclock_test(stream spanclock spanclock_page spanclock_responder spanclock_config Threads::Threads)
+target_include_directories(stream_test PRIVATE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/tests)
+
 # A build with a sanitizer has no examples.
 if(SPANCLOCK_SANITIZE)
   return()
