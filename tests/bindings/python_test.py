@@ -246,6 +246,10 @@ class Fake(unittest.TestCase):
             self.assertEqual(clock.read().timescale, "0000000000000000/2/fake")
             clock.refuse()
             self.assertRaises(spanclock.Refused, writer.watermark)
+            clock.refuse(spanclock.Code.BAD_PAGE)
+            with self.assertRaisesRegex(spanclock.Error, "damaged") as caught:
+                clock.wait_ready()
+            self.assertEqual(caught.exception.code, spanclock.Code.BAD_PAGE)
 
 
 if __name__ == "__main__":

@@ -24,21 +24,40 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
     from uuid import UUID
 
-__all__ = ["Clock", "Doubt", "Error", "FakeClock", "Id", "InvalidArgument", "Reading", "Refused",
-           "RemoteClock", "Scope", "Span", "Timeout", "Utc", "Writer"]
+__all__ = ["Clock", "Code", "Doubt", "Error", "FakeClock", "Id", "InvalidArgument", "Reading",
+           "Refused", "RemoteClock", "Scope", "Span", "Timeout", "Utc", "Writer"]
 
 # A wait returns to Python this often, so that it can be interrupted.
 _SLICE_S = 0.05
 # So does a remote read, which begins anew in each slice, and takes over a second to reach its
 # longest patience.
 _REMOTE_SLICE_S = 3.0
-# The codes in spanclock.h of NOT_SYNCED, TOO_WIDE, CLOCK_BREAK, NO_PAGE and NO_UTC, and of others.
-_REFUSALS = (1, 2, 3, 5, 16)
-_NOT_SYNCED = 1
-_TIMEOUT = 4
-_ARGUMENT = 10
-_CONFIG = 12
-_CLOSED = 18
+
+
+class Code(enum.IntEnum):
+    """The errors of spanclock.h."""
+
+    NOT_SYNCED = 1
+    TOO_WIDE = 2
+    CLOCK_BREAK = 3
+    TIMEOUT = 4
+    NO_PAGE = 5
+    PERMISSION = 6
+    BAD_PAGE = 7
+    VERSION = 8
+    NO_CLOCK = 9
+    ARGUMENT = 10
+    SYSTEM = 11
+    CONFIG = 12
+    NO_SCOPE = 13
+    LEFT_SCOPE = 14
+    OTHER_CLUSTER = 15
+    NO_UTC = 16
+    FULL = 17
+    CLOSED = 18
+
+
+_REFUSALS = (Code.NOT_SYNCED, Code.TOO_WIDE, Code.CLOCK_BREAK, Code.NO_PAGE, Code.NO_UTC)
 
 
 class Span(NamedTuple):
@@ -131,7 +150,7 @@ class Doubt(NamedTuple):
 
 
 class Error(Exception):
-    """`code` is the spanclock_error from spanclock.h."""
+    """`code` equals one of `Code`."""
 
     code = 0
 
@@ -149,7 +168,7 @@ class InvalidArgument(Error, ValueError):
 
 
 _KINDS: dict[int, type[Error]] = {
-    **dict.fromkeys(_REFUSALS, Refused), _TIMEOUT: Timeout, _ARGUMENT: InvalidArgument}
+    **dict.fromkeys(_REFUSALS, Refused), Code.TIMEOUT: Timeout, Code.ARGUMENT: InvalidArgument}
 
 
 def _error(code: int, reason: bytes) -> Error:
@@ -217,7 +236,7 @@ class _Waits:
             for future in futures.values():
                 if not future.done():
                     future.set_exception(
-                        ValueError("the clock is closed") if error.code == _CLOSED else error)
+                        ValueError("the clock is closed") if error.code == Code.CLOSED else error)
 
 
 class Clock(_Handle):
@@ -294,7 +313,7 @@ class Clock(_Handle):
         for slice_ns in _slices(math.inf if timeout is None else timeout, _SLICE_S):
             if _native.wait_past(self._handle, time_ns, slice_ns):
                 return
-        raise _error(_TIMEOUT, b"timed out")
+        raise _error(Code.TIMEOUT, b"timed out")
 
     async def wait_past_async(self, time_ns: int) -> None:
         """Commit wait for asyncio. Like `wait_past`, it rides out refusals.
@@ -350,7 +369,7 @@ class FakeClock(Clock):
         """Sets the half-width, so it narrows too."""
         _native.fake_widen(self._handle, half_width_ns)
 
-    def refuse(self, code: int | None = _NOT_SYNCED) -> None:
+    def refuse(self, code: int | None = Code.NOT_SYNCED) -> None:
         """Reads raise the error with that code, until it is None."""
         _native.fake_refuse(self._handle, code or 0)
 
@@ -403,7 +422,7 @@ class RemoteClock(_Handle):
             try:
                 return call(self._handle, slice_ns)
             except Error as error:
-                if error.code not in (_TIMEOUT, _CONFIG):  # either means that no server answered
+                if error.code not in (Code.TIMEOUT, Code.CONFIG):  # either way, no server answered
                     raise
                 last = error
         raise last
