@@ -163,6 +163,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [The manual overstated what spans prove after a commit wait](ledgers/commit-waited-ledger-is-unproved.md)
 - [A CSV file cut in its last cell gave false verdicts](ledgers/csv-cut-in-its-last-cell.md)
 - [An id with a space was taken for a list](ledgers/id-with-a-space-is-taken-for-a-list.md)
+- [`order --join` proved a ledger of which one part was never checked](ledgers/join-skips-an-empty-report.md)
 - [The manual's own log was refused, or misjudged](ledgers/log-recipe-with-a-limit.md)
 - [A mark beside a title dropped its column](ledgers/marked-header-drops-a-column.md)
 - [A `#` before a quoted title dropped its column](ledgers/marked-quoted-header-drops-a-column.md)
@@ -208,6 +209,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A small jump made a handle forget what its clocks had done](library/small-jump-erases-readers-memory.md)
 - [A step back made a handle cover an earlier step twice](library/step-back-counts-covered-step-again.md)
 - [A handle forgot a step that came within a read](library/step-within-a-read-is-forgotten.md)
+- [The stream example held only while all its parts behaved](library/stream-example-trusts-its-peers.md)
 - [Reads that timed out kept a shared remote handle from settling](library/timed-out-reads-starve-shared-handle.md)
 - [Go's wait thread took a whole core after an error](library/wait-thread-spins-after-error.md)
 
