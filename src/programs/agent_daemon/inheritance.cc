@@ -14,9 +14,8 @@ struct ScopeNotes {
   void fields(auto& visit) {
     visit(memory->own_scopes, memory->home_servers);
     for (const Scope scope : {Scope::region, Scope::site}) {
-      Doubt& doubt = report->doubt_in(scope);
-      visit(doubt, doubt.opposite, untested->eras[scope], untested->era_outlived[scope],
-            untested->since[scope]);
+      visit(report->doubt_in(scope), report->doubt_in(scope).opposite, untested->eras[scope],
+            untested->era_outlived[scope], untested->since[scope]);
     }
     visit(later());
   }

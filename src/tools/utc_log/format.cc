@@ -85,6 +85,25 @@ class Numbers {
   bool ok_ = true;
 };
 
+std::optional<Header> header_in(Numbers& numbers, int version) {
+  Header header{numbers.next<uint64_t>(16),
+                numbers.next<uint64_t>(),
+                numbers.next<uint32_t>(),
+                numbers.next<uint32_t>(),
+                {{kClusterScope, numbers.next<uint64_t>(16), numbers.next<uint64_t>(16)}}};
+  for (const Scope scope : {Scope::region, Scope::site}) {
+    if (version > 1)
+      header.own_eras[scope] =
+          LoggedEra{numbers.next<uint64_t>(), numbers.next<uint32_t>(), numbers.next<uint32_t>()};
+  }
+  const auto in_range = [&](Scope scope) {
+    const LoggedEra era = header.era_of(scope);
+    return std::max(era.oscillator_ppm, era.slew_ppm) <= kLargestPpm;
+  };
+  return numbers.ok() && std::ranges::all_of(kScopes, in_range) ? std::optional{header}
+                                                                : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Entry> entry_of(const Service& service, uint64_t cluster, const Instant& now) {
@@ -195,22 +214,8 @@ Result<std::optional<Parser::Record>> Parser::parse(std::string_view line) {
     const int version = numbers.next<int>();
     if (version < 1 || version > kVersion)
       return fail("its format is version {}, and this release reads {}", version, kVersion);
-    Header header{numbers.next<uint64_t>(16),
-                  numbers.next<uint64_t>(),
-                  numbers.next<uint32_t>(),
-                  numbers.next<uint32_t>(),
-                  {{kClusterScope, numbers.next<uint64_t>(16), numbers.next<uint64_t>(16)}}};
-    for (const Scope scope : {Scope::region, Scope::site}) {
-      if (version > 1)
-        header.own_eras[scope] =
-            LoggedEra{numbers.next<uint64_t>(), numbers.next<uint32_t>(), numbers.next<uint32_t>()};
-    }
-    const auto in_range = [&](Scope scope) {
-      const LoggedEra era = header.era_of(scope);
-      return std::max(era.oscillator_ppm, era.slew_ppm) <= kLargestPpm;
-    };
-    if (numbers.ok() && std::ranges::all_of(kScopes, in_range)) {
-      header_ = header;
+    if (const auto header = header_in(numbers, version)) {
+      header_ = *header;
       header_text_ = text;
       return std::nullopt;
     }
