@@ -119,18 +119,22 @@ void UsualTrip::add(Duration trip, bool fits, ClusterTime now) {
   usual_at_ = now;
 }
 
-Routes::Finding Routes::review(const Group& group, const Frame& last, const Timeline& line,
-                               const Evidence& evidence) {
+struct Routes::Survey {
   Sites sites;
-  for (const Candidate& one : group) sites[one.report->site].push_back(&one);
-  const Topology& topology = evidence.topology();
-  const Layout layout = mapped(topology.sites_beside(0), [&](SiteId site) {
-    return std::pair{site, topology.favours(site)};
-  });
-  const bool anew = line.empty() || (!layout_.empty() && layout_ != layout);
-  layout_ = layout;
-  if (anew) trips_.clear();
-  if (line.empty() || sites.size() < 2) return {};
+  std::map<SiteId, Duration> reserve;
+  std::map<SiteId, Signs> signs;
+  std::vector<std::pair<SiteId, SiteId>> longer;
+};
+
+bool Routes::layout_changed(const Topology& topology) {
+  const Layout before = std::exchange(layout_, mapped(topology.sites_beside(0), [&](SiteId site) {
+                                        return std::pair{site, topology.favours(site)};
+                                      }));
+  return !before.empty() && before != layout_;
+}
+
+void Routes::measure(Survey& survey, const Group& group, const Evidence& evidence,
+                     ClusterTime now) {
   const Trips trips = direct_trips(group, evidence);
   const auto direct = [&](const Candidate& a, const Candidate& b) {
     return trips[a.index][b.index];
@@ -138,41 +142,47 @@ Routes::Finding Routes::review(const Group& group, const Frame& last, const Time
   const auto chained = [&](const Candidate& a, const Candidate& b) {
     return round_trip(evidence, a, b);
   };
-  std::map<SiteId, Signs> signs;
-  std::map<SiteId, Duration> reserve;
-  for (const auto& [site, anchors] : sites) {
-    // An unequal share is no sign. That a site has been without pins is.
-    const Duration paid = paid_by(anchors, last);
-    signs[site].paid = sharing_.contains(site) && paid < last.era.refuse ? 0ns : paid;
-    const bool is_new = anew || std::ranges::count(line.rows, site, &Row::site) == 0;
-    reserve[site] = is_new ? 2 * last.era.refuse : last.reserve(line.scope, line.id, site);
-  }
-
-  std::vector<std::pair<SiteId, SiteId>> longer;
-  for (auto a = sites.begin(); a != sites.end(); ++a) {
-    for (auto b = a; b != sites.end(); ++b) {
-      if (a == b && a->second.size() < 2) continue;
-      const Duration need = between(a->second, b->second, chained) / 2;
-      UsualTrip& usual = trips_[{a->first, b->first}];
-      const Duration trip = between(a->second, b->second, direct);
-      usual.add(trip, need < reserve[a->first] + reserve[b->first] + kMuchWider, last.horizon);
+  for (const auto& [a, here] : survey.sites) {
+    for (const auto& [b, there] : survey.sites) {
+      if (b < a || (a == b && here.size() < 2)) continue;
+      const Duration need = between(here, there, chained) / 2;
+      const Duration trip = between(here, there, direct);
+      UsualTrip& usual = trips_[{a, b}];
+      usual.add(trip, need < survey.reserve[a] + survey.reserve[b] + kMuchWider, now);
       if (usual.is_longer()) {
-        longer.emplace_back(a->first, b->first);
-        for (const SiteId end : {a->first, b->first}) ++signs[end].longer;
-      } else if (longest(a->second, b->second, trips) - trip > kStaleLink) {
-        for (const SiteId end : {a->first, b->first}) ++signs[end].frayed;
+        survey.longer.emplace_back(a, b);
+        for (const SiteId end : {a, b}) ++survey.signs[end].longer;
+      } else if (longest(here, there, trips) - trip > kStaleLink) {
+        for (const SiteId end : {a, b}) ++survey.signs[end].frayed;
       }
     }
   }
+}
 
-  Finding finding{.disturbed = !longer.empty()};
-  for (auto [a, b] : longer) {
-    const bool first = is_worse(signs[a], signs[b]);
-    if (!first && !is_worse(signs[b], signs[a])) continue;
+Routes::Finding Routes::review(const Group& group, const Frame& last, const Timeline& line,
+                               const Evidence& evidence) {
+  Survey survey;
+  for (const Candidate& one : group) survey.sites[one.report->site].push_back(&one);
+  const bool anew = layout_changed(evidence.topology()) || line.empty();
+  if (anew) trips_.clear();
+  if (line.empty() || survey.sites.size() < 2) return {};
+  for (const auto& [site, anchors] : survey.sites) {
+    // An unequal share is no sign. That a site has been without pins is.
+    const Duration paid = paid_by(anchors, last);
+    const bool shared = !sharing_.insert(site).second;
+    survey.signs[site].paid = shared && paid < last.era.refuse ? 0ns : paid;
+    const bool is_new = anew || std::ranges::count(line.rows, site, &Row::site) == 0;
+    survey.reserve[site] = is_new ? 2 * last.era.refuse : last.reserve(line.scope, line.id, site);
+  }
+  measure(survey, group, evidence, last.horizon);
+
+  Finding finding{.disturbed = !survey.longer.empty()};
+  for (const auto& [a, b] : survey.longer) {
+    const bool first = is_worse(survey.signs[a], survey.signs[b]);
+    if (!first && !is_worse(survey.signs[b], survey.signs[a])) continue;
     finding.at_fault.insert(first ? a : b);
     trips_[{a, b}].keep(last.horizon);
   }
-  for (const auto& [site, anchors] : sites) sharing_.insert(site);
   for (const SiteId site : finding.at_fault) sharing_.erase(site);
   return finding;
 }

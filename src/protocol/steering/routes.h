@@ -51,6 +51,10 @@ class Routes {
  private:
   // What the operator has said of the geography: each site, and whether it is favoured.
   using Layout = std::vector<std::pair<SiteId, bool>>;
+  struct Survey;
+
+  bool layout_changed(const Topology& topology);
+  void measure(Survey& survey, const Group& group, const Evidence& evidence, ClusterTime now);
 
   std::map<std::pair<SiteId, SiteId>, UsualTrip> trips_;
   std::set<SiteId> sharing_;  // not at fault when last reviewed
