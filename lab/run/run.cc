@@ -203,7 +203,7 @@ class Run : private Audience {
     // A large crowd's start fills this machine, and so does one through the relay. Servers then
     // slow their hosts, which hear that it is over only when they next ask.
     if (testbed_.placement().divided() && (crowd_ || relays_a_lan(testbed_.scenario()))) {
-      for (const Duration due = true_now() + 3 * kSlowestPace; done && true_now() < due;)
+      for (const Duration due = true_now() + 3 * kLongestSilence; done && true_now() < due;)
         done = take_turn(due - true_now());
     }
     return done;

@@ -10,14 +10,12 @@
 namespace sc::lab {
 
 enum class KnownWidth : uint8_t {
-  cut_off_scope,    // of a site or region that depends on the cluster's frames
-  host_stays_away,  // from servers in reach that are narrow enough, since it asks others
-  liar_in_a_pair,   // a site of two that has had a liar is slow to narrow again
+  cut_off_scope,   // of a site or region that depends on the cluster's frames
+  liar_in_a_pair,  // a site of two that has had a liar is slow to narrow again
 };
 
 // As `too_wide` spells them.
-inline constexpr std::array<std::string_view, 3> kKnownWidths{"cut-off-scope", "host-stays-away",
-                                                              "liar-in-a-pair"};
+inline constexpr std::array<std::string_view, 2> kKnownWidths{"cut-off-scope", "liar-in-a-pair"};
 
 inline std::string_view name_of(KnownWidth kind) {
   return kKnownWidths.at(static_cast<size_t>(kind));

@@ -3,12 +3,6 @@
 #include "sim/calm.h"
 
 namespace sc::lab {
-namespace {
-
-constexpr Duration kLately = 1s;
-
-}  // namespace
-
 Duration WidthCheck::outer_limit() const {
   return scenario_->expect.max_half_width.value_or(scenario_->settings.refuse);
 }
@@ -49,19 +43,6 @@ std::optional<Duration> WidthCheck::admit(const Read& read) {
   return admitted;
 }
 
-// Whether two servers of a site in reach have just given spans that would do, with the way there.
-bool WidthCheck::could_be_served(const Read& read, Ground ground, const Bound& bound) const {
-  const SiteIndex home = (*nodes_)[read.host].site;
-  return std::ranges::any_of(leeway_->sources(read.host, read.scope, ground), [&](SiteIndex site) {
-    const Duration most = bound.limit + bound.extra - network_.hop(home, site) - kLateness;
-    return std::ranges::count_if(served_, [&](const auto& server) {
-             const auto [at, half_width] = server.second[read.scope];
-             return (*nodes_)[server.first].site == site && half_width > 0ns &&
-                    at + kLately > read.began && half_width <= most;
-           }) >= leeway_->needed(site);
-  });
-}
-
 std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground ground,
                                                     const Bound& bound) {
   if (ground == Ground::untouched) return std::nullopt;
@@ -83,8 +64,6 @@ std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground gro
   // A scope that steers itself owes nothing to what is broken outside it.
   if (leeway_->own_scopes() && leeway_->whole(home, read.scope) && !leeway_->pair_disputed())
     return std::nullopt;
-  if (could_be_served(read, ground, bound) && (leeway_->half_broken() || !served_at_home))
-    return KnownWidth::host_stays_away;
   if (read.scope != Scope::cluster && !leeway_->own_scopes() &&
       network_.has_grown(read.host, ground))
     return KnownWidth::cut_off_scope;

@@ -20,9 +20,6 @@ class WidthCheck {
       : scenario_(&scenario), nodes_(&nodes), leeway_(&leeway), network_(scenario, nodes, leeway) {}
 
   // Each span that a server gives. Those of the warm-up count as given at its end.
-  void on_served(NodeId server, Scope scope, RunTime at, Duration half_width) {
-    served_[server][scope] = {std::max(at, 0ns), half_width};
-  }
   // What is to be taken off the half-width of a read that is bound, and within the limit.
   std::optional<Duration> admit(const Read& read);
   // By how much the nearest site that serves is further from the host than it was at first.
@@ -48,15 +45,13 @@ class WidthCheck {
   std::optional<Bound> bound_on(const Read& read, Ground ground);
   bool keeps(const Read& read, const Bound& bound) const;
   std::optional<KnownWidth> defect_behind(const Read& read, Ground ground, const Bound& bound);
-  bool could_be_served(const Read& read, Ground ground, const Bound& bound) const;
   void blame(const Read& read, const Bound& bound, std::optional<KnownWidth> defect);
 
   const Scenario* scenario_;
   const std::vector<Node>* nodes_;
   const Leeway* leeway_;
   NetworkLimit network_;
-  std::map<NodeId, PerScope<std::pair<RunTime, Duration>>> served_;  // each server's last
-  std::map<std::string, Violations> violations_;                     // by kind
+  std::map<std::string, Violations> violations_;  // by kind
   std::map<KnownWidth, Violations> known_;
   uint64_t bound_ = 0;
   uint64_t excused_ = 0;

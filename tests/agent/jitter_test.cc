@@ -1,7 +1,5 @@
 // Anchors, and paths on which packets are late.
 
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 
 #include "site.h"
@@ -156,9 +154,7 @@ TEST(Jitter, TheWidestHostsAskMostAndTheMeanStaysAtTenASecond) {
   const Seen seen = world.run(30s);
   EXPECT_LE(seen.requests, 200 * 30 * 10);
   EXPECT_GT(seen.requests, 200 * 30 * 9.5);
-  EXPECT_GT(requests(0) - wide, (requests(180) - narrow) * 5 / 4);
-  // Expected to fail: they ask 1.37 times as often. No promise rests on more.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(requests(0) - wide, (requests(180) - narrow) * 3 / 2), "wide");
+  EXPECT_GT(requests(0) - wide, (requests(180) - narrow) * 3 / 2);
   EXPECT_GE(requests(180) - narrow, 20 * 30 * 5);
 }
 

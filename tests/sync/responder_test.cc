@@ -241,12 +241,16 @@ TEST_F(Responding, DrawsEachServerFirstEquallyOften) {
 }
 
 TEST_F(Responding, AsksForASlowerPaceOnlyWhileBusy) {
+  // A hundred hosts, which take so much of the thread's time whatever it asks for.
   const auto work = [&](double busy) {
-    for (int n = 0; n < 100; ++n) responder.on_load(busy, Responder::kLoadPeriod);
+    for (int n = 0; n < 100; ++n) {
+      for (int host = 0; host < 100; ++host) ask({.host = 1, .attendance = Attendance{100'000}});
+      responder.on_load(busy, Responder::kLoadPeriod);
+    }
     return ask({}).pace_us * 1us;
   };
   EXPECT_EQ(work(0.6), 0s);
-  EXPECT_EQ(work(1.0), Pacer::kSlowestForThread);
+  EXPECT_NEAR(1.0 * work(1.0) / 200ms, 1 / 0.7, 0.01);
   EXPECT_EQ(work(0.3), 0s);
 }
 

@@ -2,15 +2,16 @@
 
 // Finds a host's servers, for an agent or a remote read.
 //
-// It finds those of its own site through the seeds. While those give no good time, a race finds the
-// other site that gives the narrowest span. A site is judged by as many servers as a span takes, so
-// a near one that is down to a single server, or whose second is slow, never wins.
+// It finds those of its own site through the seeds. While those give no good time in the cluster's
+// scope, it asks its contacts for the site that gives the narrowest. A site is judged by as many
+// servers as a span takes, so a near one that is down to a single server doesn't keep the host.
+// Its own site's servers are asked for as long as they reply, since only they have its own scope.
 
-#include <set>
 #include <vector>
 
 #include "protocol/client/old_servers.h"
 #include "protocol/client/pool.h"
+#include "protocol/client/scouts.h"
 
 namespace sc {
 
@@ -72,52 +73,30 @@ class Finder {
   void drop_samples(const Ballot* but = nullptr);
 
  private:
-  // The best site that a host with none of its own has used. It goes back there after an outage.
-  struct Best {
-    SiteId site = 0;
-    Duration width = kLargestDuration;
-    Address server;
-  };
-
-  struct Race {
-    size_t racers = 0;
-    std::set<ServerId> finished;
-  };
-
-  // A site whose first reply would win the race, and whose other servers have been asked.
-  struct Entrant {
-    SiteId site = 0;
-    Duration width{};    // that the first reply gave
-    uint64_t nonce = 0;  // of the requests to the others
-    LocalTime asked;
-  };
-
   using Staying = Ballot::Staying;
 
   Pool& pool_of(VoterId who) { return who.site == site_ ? home_ : away_; }
   Source* source_of(std::optional<VoterId> who);
   std::vector<Address> known_addresses() const;
   void keep_if_all_are_gone(std::vector<Address> known);
-  bool out_of_region() const;
-  bool rematch_due() const;
   bool has_moved(const HostReply& reply, const Directory& directory) const;
   Staying take_directory(const HostReply& reply, const Directory& directory, LocalTime received,
                          Heard& heard);
   void note_editions(const HostReply& reply, std::optional<VoterId> asked);
   std::optional<Address> note_need(const HostReply& reply);
-  bool is_racing(uint64_t nonce) const;
   Duration handicap(const HostReply& reply, const Directory& directory) const;
-  void measure_away();
-  Duration active_width() const { return is_away_ ? away_width_ : 2 * home_.half_width(); }
+  Duration active_width() const;
   bool home_is_better() const;
   bool seeks_frames() const;
   bool may_leave_for(const HostReply& reply) const;
   void choose_pool();
-  std::vector<Address> racers(bool search);
+  bool is_stranded_cold() const;
+  size_t scouts_per_round() const;
+  std::vector<Inquiry> scout(bool search, LocalTime now, Random& random);
   Staying adopt_home(const HostReply& reply, const Directory& directory, Heard& heard);
   Staying adopt_away(const HostReply& reply, const Directory& directory);
-  Staying judge_racer(const HostReply& reply, const Directory& directory, LocalTime received,
-                      Heard& heard);
+  Staying judge_offer(Contact& contact, const HostReply& reply, const Directory& directory,
+                      LocalTime received, Heard& heard);
   std::vector<Inquiry> ask_seeds(std::span<const Address> seeds, bool search, Random& random);
 
   SiteId site_;
@@ -126,33 +105,28 @@ class Finder {
   Pool home_;
   Pool away_;
   OldServers old_servers_;
-  Best best_;
-  Race race_;
-  std::vector<Entrant> entrants_;      // of this race and the last
-  std::vector<Address> wanting_time_;  // anchors that want the time; the next racers
+  Scouts scouts_;
+  std::vector<Address> wanting_time_;  // anchors of other sites, to be asked in the next round
   // The servers that were known before a directory that listed none of them. Its addresses may be
   // out of date, and the seeds long gone, so these count as seeds until the host has time again.
   std::vector<Address> former_;
   uint64_t seed_nonce_ = 0;
-  uint64_t race_nonce_ = 0;
+  uint64_t wanting_nonce_ = 0;
   LocalTime inquired_at_;
-  // Whole widths of the spans that sites give this host: their servers' own, and the round trip.
-  Duration away_width_{};     // in the last round that it answered; 0 until then
-  Duration settled_width_{};  // its least since the last race
-  Duration raced_width_{};    // of the site that is winning the race
-  Duration away_handicap_{};  // counted into them, if it lacks the host's region
+  // Whole widths of the spans that sites give this host: their servers' own, the round trip and the
+  // pace's drift.
+  Duration to_beat_ = kLargestDuration;  // for the host to move
+  Duration away_handicap_{};             // counted into the other site's, if it lacks the region
   uint32_t next_seed_;
-  uint32_t next_contact_ = 0;
   uint32_t empty_rounds_ = 0;
   uint32_t away_rounds_ = 0;
-  uint32_t regionless_rounds_ = 0;  // in a row, at a site outside the host's region
-  uint32_t unsteered_rounds_ = 0;   // in a row, in whichever pool
+  uint32_t asked_for_frames_ = 0;  // contacts, since the servers in use last had any
   bool is_away_ = false;
   bool readable_ = false;    // the host's own span, as the round began
   bool home_stale_ = false;  // a server has a newer directory
   bool away_stale_ = false;
-  bool race_next_ = false;      // a reply gave reason to race in the next round
-  bool raced_on_news_ = false;  // this is that round
+  bool search_next_ = false;       // a reply gave reason to search in the next round
+  bool searches_on_news_ = false;  // this is that round
 };
 
 }  // namespace sc

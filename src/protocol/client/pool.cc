@@ -1,7 +1,9 @@
 #include "protocol/client/pool.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 namespace sc {
@@ -11,14 +13,18 @@ namespace {
 // mistake a server's scheduling delay for silence.
 constexpr Duration kShortestTimeout = 5ms;
 constexpr size_t kMostFavourites = 3;
-// Servers that differ by less than the margin of a read are as good as each other. Each host then
-// keeps to the order that it has drawn, so that they spread evenly.
-constexpr Duration kAsGood = kReadMargin;
-constexpr Duration kUsualPoll = 200ms;
-constexpr uint8_t kMostSilences = 8;
+constexpr Duration kUsualPoll = Settings{}.host_poll;
+// A server is markedly worse if it adds more than the path's own noise to a half-width: half of the
+// drift over a poll, or under a pace, what a queue may.
+constexpr Duration kMarked = kUsualPoll / kTimePerDrift / 2;
+constexpr Duration kMarkedIfPaced = 500us;
+// A host probes a server that it has passed over so often. One that runs has hosts of its own to
+// serve, and waits so many periods too. Any other server has its turn in a tour.
+constexpr Duration kBetweenProbes = 6 * kUsualPoll;
+constexpr int kPeriodsPerProbe = 3;
+constexpr int kPeriodsPerTour = 32;
 // Among thousands of hosts, a few lost packets make shorter runs all the time.
 constexpr uint8_t kSilencesOfACut = 4;
-constexpr Duration kUntried = 1h;
 constexpr Duration kFailed = 2h;
 
 void count_if_else_reset(uint32_t& count, bool holds) {
@@ -30,26 +36,31 @@ constexpr auto works = [](const Source& source) {
 };
 
 // One stalled packet must not cost a server its place. Two in a row count in full.
-void note_trip(Source& source, Duration trip) {
+void note_trip(Source& source, Duration before) {
+  const Duration trip = source.round_trip;
   Duration& usual = source.usual_trip;
-  const Duration most = std::max(2 * usual, std::exchange(source.round_trip, trip));
+  const Duration most = std::max(2 * usual, before);
+  if (trip < usual / 4) usual = 0ns;  // that was a queue
   usual += usual == 0ns ? trip : (std::min(trip, most) - usual) / (trip < usual ? 2 : 4);
 }
 
 }  // namespace
 
-// The half-width to expect of it. An anchor is tried before it is judged. A slower pace adds the
-// drift over half of a period, and each silence doubles the drift that waiting for it may cost.
+// The half-width to expect of one that works.
 Duration Pool::cost(const Source& source) const {
-  if (hard_pressed_ && source.failed()) return kFailed;
-  if (source.misses > (source.verdict == Verdict::silent ? kMostSilences : 0)) return kFailed;
-  if (source.usual_trip == 0ns) {
-    if (source.misses > 0) return kUntried;
-    return source.server.anchor ? 0ns : follower_cost_;
-  }
-  const Duration wait = source.pace_us * 1us + kUsualPoll * ((1 << source.misses) - 1);
   return source.own_width + source.usual_trip / 2 -
-         possible_floor(trusted_floor_, source.usual_trip) + wait / kTimePerDrift / 2;
+         possible_floor(trusted_floor_, source.usual_trip);
+}
+
+// One busy server is left, not obeyed.
+bool Pool::alone_is_busy(const Source& source) const {
+  size_t idler = 0;
+  for (const Source& other : sources_) {
+    if (&other == &source) continue;
+    if (other.pace_us >= source.pace_us / 2) return false;
+    idler += other.failed() ? 0 : 1;
+  }
+  return idler >= needed();
 }
 
 // One that another of the site gives.
@@ -59,32 +70,38 @@ bool Pool::lacks_a_scope(const Source& source) const {
          });
 }
 
-// An insertion sort, in which a server passes only those that it clearly beats.
-//
-// Dead servers keep the round trips of better days, and would outrank live ones with queues for
-// many rounds. A host that is paced or gets no replies can't spare those, and goes by silences
-// first.
 void Pool::rank() {
-  hard_pressed_ = paced(LocalTime::min()) > 0 || mute_rounds_ > 0;
-  as_good_ = kAsGood + pace() / kTimePerDrift / 4;
-  // One that isn't pinned has its time from those that are, by a hop like the host's own.
-  follower_cost_ = kUntried;
+  // A span is as good as the second best of its servers, so that one is the measure. But while
+  // there is an anchor left to try, it may well be as good as the best.
+  std::array costs{kFailed, kFailed};
+  bool untried = needed() == 1;
   for (const Source& source : sources_) {
-    if (works(source))
-      follower_cost_ = std::min(follower_cost_, cost(source) + source.usual_trip / 2 + 2 * kAsGood);
+    untried |= source.server.anchor && source.verdict == Verdict::unasked;
+    if (works(source) && !lacks_a_scope(source))
+      costs = {std::min(costs[0], cost(source)), std::clamp(cost(source), costs[0], costs[1])};
   }
-  const auto passes = [this](const Source& one, const Source& other) {
-    if (one.failed() && other.failed() && dry_rounds_ > 0) return one.sent < other.sent;
-    if (hard_pressed_ && (one.misses == 0) != (other.misses == 0)) return one.misses == 0;
-    if (lacks_a_scope(one) != lacks_a_scope(other) && !one.failed() && !other.failed())
-      return lacks_a_scope(other);
-    return cost(one) + as_good_ < cost(other);
+  // Round trips to busy servers differ by their queues, which hosts must not chase.
+  const bool busy = std::ranges::count_if(sources_, &Source::pace_us) > 1;
+  const Duration noise = busy ? usual_trip() / 2 + kMarkedIfPaced : luck() / 2 + kMarked;
+  const Duration limit = costs[untried ? 0 : 1] + noise;
+  const auto regard = [&](const Source& source) {
+    if (source.failed()) return Regard::failed;
+    if (lacks_a_scope(source)) return Regard::lacks_a_scope;
+    if (works(source) && (cost(source) > limit || alone_is_busy(source))) return Regard::poor;
+    if (source.server.anchor) return source.misses > 0 ? Regard::anchor_missed : Regard::anchor;
+    return source.misses > 0 ? Regard::follower_missed : Regard::follower;
   };
-  for (auto next = sources_.begin(); next != sources_.end(); ++next) {
-    auto place = next;
-    while (place != sources_.begin() && passes(*next, *std::prev(place))) --place;
-    std::rotate(place, next, next + 1);
-  }
+  for (Source& source : sources_) source.standing = regard(source);
+  // Those that have failed are tried in turn, and of poor ones the best.
+  std::ranges::sort(sources_, {}, [&](const Source& source) {
+    const Duration among_poor = source.standing == Regard::poor ? cost(source) : 0ns;
+    return std::tuple{source.standing, source.failed() ? source.sent : LocalTime{}, among_poor,
+                      source.place};
+  });
+  favourites_ = static_cast<uint8_t>(std::min(sources_.size(), kMostFavourites));
+  while (favourites_ > needed() &&
+         (sources_[favourites_ - 1].standing != sources_[needed() - 1].standing))
+    --favourites_;
 }
 
 std::vector<ServerId> Pool::adopt(const HostReply& reply, const Directory& directory) {
@@ -95,13 +112,12 @@ std::vector<ServerId> Pool::adopt(const HostReply& reply, const Directory& direc
     const bool listed = now != directory.servers.end() && now->address == source.server.address;
     // What a server gave before it was pinned, or before its site had time, no longer counts.
     const bool revived = reply.offer == Offer::time && source.verdict == Verdict::no_time;
-    // Each host has its own order of the anchors, so that not all try a new one at once.
-    const bool early = std::cmp_less(now - directory.servers.begin(), kMostFavourites);
-    if (listed && now->anchor && ((!source.server.anchor && early) || revived)) {
+    if (listed && now->anchor && (!source.server.anchor || revived)) {
       source.misses = 0;
       source.usual_trip = 0ns;
     }
     source.server.anchor = listed && now->anchor;
+    source.place = static_cast<uint8_t>(now - directory.servers.begin());
     return !listed && !(same_roster && source.verdict == Verdict::used && source.samples);
   });
   std::vector<ServerId> staying(sources_.size());
@@ -111,7 +127,10 @@ std::vector<ServerId> Pool::adopt(const HostReply& reply, const Directory& direc
   for (const ListedServer& server : directory.servers) {
     const auto same = [&](const Source& source) { return source.server.id == server.id; };
     if (sources_.size() < kListedServers && std::ranges::none_of(sources_, same))
-      sources_.push_back({server, directory.site});
+      sources_.push_back({.server = server,
+                          .site = directory.site,
+                          .pace_us = reply.pace_us,
+                          .place = static_cast<uint8_t>(&server - directory.servers.data())});
   }
   edition_ = Edition::of(reply, directory);
   rank();
@@ -128,6 +147,7 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   source.pending = false;
   source.heard = received;
   source.pace_us = reply.pace_us;
+  source.mark_ns = reply.aim_ns;
   source.verdict = verdict;
   source.steered = gave_time && reply.steered();
   source.needs_hosts = !source.steered || reply.wants_handback;
@@ -135,10 +155,11 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   if (!gave_time || rebooted) source.samples.reset();
   const bool favourite = &source < sources_.data() + kMostFavourites;
   if (favourite || waits_.last() == 0ns) time_reply(round_trip);
-  last_wait_ = round_trip;
-  last_trip_ = std::max(round_trip - Duration{reply.queued_ns}, 1ns);
+  note_wait(reply, round_trip);
+  const Duration before =
+      std::exchange(source.round_trip, std::max(round_trip - Duration{reply.queued_ns}, 1ns));
   if (!gave_time) return rebooted;
-  note_trip(source, last_trip_);
+  note_trip(source, before);
   trusted_floor_ = ballot.trust().floor(floor());
   source.lead = reply.lead();
   source.scopes = std::ranges::count_if(
@@ -155,6 +176,17 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   const bool first = good(ballot) == (source.good(ballot) ? 1 : 0);
   geography_ = first ? parts.geography : std::min(geography_, parts.geography);
   return rebooted;
+}
+
+void Pool::hear_late(const HostReply& reply) {
+  if (mute_rounds_ == 0) return;
+  time_reply(timeout());
+  note_wait(reply, std::max(last_wait_, Duration{reply.queued_ns}));
+}
+
+void Pool::note_wait(const HostReply& reply, Duration wait) {
+  last_wait_ = wait;
+  flooded_ = reply.pace_us == 0 && Duration{reply.queued_ns} > kShortestTimeout;
 }
 
 size_t Pool::awaited() const {
@@ -179,20 +211,21 @@ ServerId Pool::missed() const {
   return found != sources_.end() && left <= needed() ? found->server.id : 0;
 }
 
-// A third takes turns with the best two if luck could make up for what it lacks.
-size_t Pool::favourites() const {
-  const bool third = sources_.size() >= kMostFavourites && !lacks_a_scope(sources_[2]) &&
-                     cost(sources_[2]) <= cost(sources_[1]) + luck() / 2 + as_good_;
-  return third ? kMostFavourites : std::min<size_t>(sources_.size(), 2);
-}
-
 Source* Pool::next(bool if_failed) {
-  const size_t best = favourites();
   Source* chosen = nullptr;
   for (Source& source : sources_) {
     if (source.asked || (source.failed() && !if_failed)) continue;
-    const bool in_turn = &source < sources_.data() + best && !source.failed();
+    const bool in_turn = &source < sources_.data() + favourites_ && !source.failed();
     if (chosen == nullptr || (in_turn && source.sent < chosen->sent)) chosen = &source;
+  }
+  return chosen;
+}
+
+Source* Pool::next_of_a_pair(LocalTime now) {
+  Source* chosen = next();
+  if (chosen == nullptr || now - chosen->sent >= kBetweenProbes) return chosen;
+  for (Source& source : sources().first(favourites_)) {
+    if (!source.asked && source.misses == 0 && source.sent > chosen->sent) chosen = &source;
   }
   return chosen;
 }
@@ -204,40 +237,37 @@ Source* Pool::unanswered() {
   return found == sources_.end() ? nullptr : &*found;
 }
 
-Source* Pool::again(const Ballot& ballot) {
-  Source* widest = nullptr;
-  for (Source& source : sources_) {
-    if (source.good(ballot) && (widest == nullptr || source.half_width > widest->half_width))
-      widest = &source;
-  }
-  Source* other = next(/*if_failed=*/false);
-  return widest != nullptr && other != nullptr && cost(*other) < cost(*widest) ? other : widest;
-}
-
 bool Pool::has_untried_betters(const Ballot& ballot) const {
   const auto follower = [&](const Source& source) {
     return source.good(ballot) && !source.server.anchor;
   };
-  const auto untried = [this](const Source& source) { return cost(source) == 0ns; };
+  const auto untried = [](const Source& source) {
+    return source.server.anchor && source.usual_trip == 0ns && source.misses == 0;
+  };
   return std::ranges::any_of(sources_, follower) && std::ranges::any_of(sources_, untried);
 }
 
-bool Pool::promising(const Source& source) const {
-  if (lacks_a_scope(source)) return false;
-  return source.server.anchor || pace() > 0ns || cost(source) <= half_width() + luck() + kAsGood;
-}
-
-Source* Pool::idle(Visit among) {
-  if (mute_rounds_ > 0) return nullptr;  // the rounds then go through all of them in turn
+Source* Pool::to_probe(LocalTime now, Duration period, bool all) {
+  if (empty() || mute_rounds_ > 0) return nullptr;  // mute rounds go through all of them in turn
+  probed_ = std::min(probed_, now);
+  const Duration since = now - probed_;
+  const uint8_t last = std::ranges::max(favourites() | std::views::transform(&Source::place));
   Source* longest = nullptr;
   for (Source& source : sources_) {
     // A favourite that has failed gets no turn, as in an unmasked site of two.
-    if (&source < sources_.data() + favourites() && !source.failed()) continue;
-    const bool wanted = among == Visit::any || source.needs_hosts ||
-                        (among == Visit::promising && promising(source));
-    if (source.asked || !wanted) continue;
-    if (longest == nullptr || source.sent < longest->sent) longest = &source;
+    if (&source < sources_.data() + favourites_ && !source.failed()) continue;
+    const bool passed_over = source.place < std::max<size_t>(last, kMostFavourites);
+    // An anchor that has only lost a few packets is better than any server that is not one.
+    const bool missed = source.server.anchor && !favourites().back().server.anchor &&
+                        source.misses > 0 && source.misses < 2 * kSilencesOfACut;
+    const Duration rest =
+        std::max(kBetweenProbes, source.misses > 0 ? 0ns : kPeriodsPerProbe * period);
+    const bool due =
+        all || ((missed || source.needs_hosts) && since >= period / 2) ||
+        std::min(since, now - source.sent) >= (passed_over ? rest : kPeriodsPerTour * period);
+    if (due && (longest == nullptr || source.sent < longest->sent)) longest = &source;
   }
+  if (longest != nullptr) probed_ = now;
   return longest;
 }
 
@@ -248,10 +278,7 @@ bool Pool::close_round(Duration own, Duration limit, LocalTime now, const Ballot
   bool missed = false;
   bool mute = true;
   distance_ = path_.least();
-  // One that was visited takes the place of an equal, so hosts spread evenly again after a change.
-  const auto rest = sources().subspan(favourites());
-  if (const auto visitor = std::ranges::find_if(rest, is_good); visitor != rest.end())
-    std::rotate(sources().begin(), visitor, visitor + 1);
+  const size_t asked = std::ranges::count_if(sources_, &Source::asked);
   for (Source& source : sources_) {
     const bool voted = source.asked && source.voted(ballot);
     missed |= source.asked && !voted;
@@ -268,7 +295,7 @@ bool Pool::close_round(Duration own, Duration limit, LocalTime now, const Ballot
   rank();
   for (Source& source : sources_ | std::views::drop(kMostFavourites + 1)) source.samples.reset();
   const Duration width = half_width();
-  count_if_else_reset(dry_rounds_, !answered || width >= kUntried);
+  count_if_else_reset(dry_rounds_, !answered || width >= kFailed);
   // Where all are in trouble, all are asked in turn anyway.
   for (Source& source : sources_) source.needs_hosts &= dry_rounds_ == 0;
   // Another site may cost three times the geography: its own, and half of the round trip to it.
@@ -284,7 +311,9 @@ bool Pool::close_round(Duration own, Duration limit, LocalTime now, const Ballot
     return true;
   counted_ = now;
   count_if_else_reset(poor_rounds_, poor || urgent);
-  if (urgent) poor_rounds_ = std::max(poor_rounds_, kPoorRoundsToFail);
+  const bool gone = mute && own > 0ns && pace() > 0ns && !congested() &&
+                    asked >= std::min(sources_.size(), kSilencesOfALostSite);
+  if (urgent || gone) poor_rounds_ = std::max(poor_rounds_, kPoorRoundsToFail);
   return true;
 }
 
@@ -305,9 +334,9 @@ bool Pool::steered() const {
 }
 
 Duration Pool::half_width() const {
-  const Source* last = nullptr;
-  return visit_best([&](const Source& source) { last = &source; }) == needed() ? cost(*last)
-                                                                               : kFailed;
+  Duration worst = -kFailed;
+  const auto raise = [&](const Source& source) { worst = std::max(worst, cost(source)); };
+  return visit_best(raise) == needed() ? worst : kFailed;
 }
 
 Duration Pool::pin_width() const {
@@ -316,21 +345,26 @@ Duration Pool::pin_width() const {
   return least + passing_;
 }
 
-// One busy server is left, not obeyed.
 Duration Pool::pace() const {
-  Duration least = empty() ? 0ns : kSlowestPace;
-  const auto lower = [&](const Source& source) {
-    least = std::min<Duration>(least, source.pace_us * 1us);
-  };
-  if (visit_best(lower) > 0 || empty()) return least;
-  return std::min<Duration>(
-      std::ranges::max(sources_ | std::views::transform(&Source::pace_us)) * 1us, kSlowestPace);
+  Duration sum{};
+  int count = 0;
+  // Silence may be the worst of queues, so it ends no pace.
+  for (const Source& source : mute_rounds_ > 0 ? sources() : favourites()) {
+    if (source.pace_us == 0 || alone_is_busy(source)) continue;
+    sum += source.pace_us * 1us;
+    ++count;
+  }
+  return std::min(sum / std::max(count, 1), kSlowestPace);
 }
 
-size_t Pool::paced(LocalTime since) const {
-  return std::ranges::count_if(sources_, [since](const Source& source) {
-    return source.pace_us > 0 && source.heard > since;
-  });
+bool Pool::congested() const {
+  return last_wait_ > 2 * path_.unloaded() + kShortestTimeout && pace() > 0ns;
+}
+
+Duration Pool::mark() const {
+  Duration sum{};
+  for (const Source& source : favourites()) sum += Duration{source.mark_ns};
+  return sum / std::max<ptrdiff_t>(std::ranges::count_if(favourites(), &Source::mark_ns), 1);
 }
 
 Scope Pool::lead() const {
@@ -339,11 +373,15 @@ Scope Pool::lead() const {
 }
 
 Duration Pool::usual_trip() const {
-  const auto best = std::ranges::find_if(sources_, works);
-  return best == sources_.end() ? 0ns : best->usual_trip;
+  Duration least = kFailed;
+  return visit_best([&](const Source& source) { least = std::min(least, source.usual_trip); }) > 0
+             ? least
+             : 0ns;
 }
 
-Duration Pool::luck() const { return std::min(path_.usual_lateness(), usual_trip() / 2); }
+Duration Pool::luck() const {
+  return std::min({path_.usual_lateness(), path_.jitter(), usual_trip() / 2});
+}
 
 void Pool::forget() {
   for (Source& source : sources_) {
@@ -369,7 +407,9 @@ void Pool::time_reply(Duration round_trip) {
 }
 
 Duration Pool::timeout() const {
-  return std::min<Duration>(kShortestTimeout + waits_.patience(), 600ms);
+  // A full queue delays all replies alike.
+  const Duration usual = flooded_ && dry_rounds_ > 0 ? last_wait_ : waits_.patience();
+  return std::min<Duration>(kShortestTimeout + usual, 600ms);
 }
 
 }  // namespace sc

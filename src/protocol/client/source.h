@@ -10,15 +10,26 @@ namespace sc {
 
 struct Samples;
 
+// The order in which a host turns to its servers.
+enum class Regard : uint8_t {
+  anchor,
+  anchor_missed,  // its last reply didn't come
+  follower,
+  follower_missed,
+  poor,  // markedly wider, further or busier than the rest
+  lacks_a_scope,
+  failed,
+};
+
 // What a host has noted of one server. Its state is its `verdict`. Ballot reads none of this.
 struct Source {
   ListedServer server;
   SiteId site = 0;
   LocalTime sent{-kLargestTicks};
-  LocalTime heard;  // the last reply's arrival
-  Instant replied;  // and its departure, on the server's oscillator
+  LocalTime heard;        // the last reply's arrival
+  Instant replied;        // and its departure, on the server's oscillator
+  Duration round_trip{};  // of that exchange, without the server's queue
   // Of the last exchange that gave time.
-  Duration round_trip{};               // without the server's queue
   Duration own_width{};                // the half-width of the server's own span
   Duration pin_width{};                // the part of that which is the pins'
   Duration half_width{};               // of the span that it gave the host
@@ -27,7 +38,10 @@ struct Source {
   Duration card_period = kCardPeriod;  // until the next
   std::shared_ptr<Samples> samples;    // an agent's own measurements, while it uses this server
   uint32_t pace_us = 0;
-  uint8_t misses = 0;  // requests in a row that gave no time
+  uint32_t mark_ns = 0;
+  Regard standing = Regard::anchor;  // as of the start of the round
+  uint8_t place = 0;                 // in the directory, whose order is this host's own
+  uint8_t misses = 0;                // requests in a row that gave no time
   Verdict verdict = Verdict::unasked;
   bool steered = false;         // its last answer derived from a recent frame
   bool needs_hosts = false;     // it gets no frames or lacks a change, and hosts may know better

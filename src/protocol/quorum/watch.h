@@ -10,14 +10,17 @@
 
 #include "common/wire/address.h"
 #include "common/wire/later.h"
+#include "protocol/cluster/silence.h"
 #include "protocol/quorum/change_history.h"
 #include "protocol/quorum/wall_estimate.h"
 #include "protocol/quorum/word.h"
 
 namespace sc {
 
-// Hosts that have long had no reply reach a server again within this time, or two of their polls.
+// Every host in reach asks again within this time, even if it loses a round. An agent of 0.4.0
+// knows no longest silence, and may take two of its polls.
 inline constexpr Duration kHostsReturnIn = 3s;
+static_assert(kLongestSilence + kLongestFirstRetry < kHostsReturnIn);
 // Twice the longest poll period that a host may set.
 inline constexpr Duration kLongestSearchRound = 2min;
 inline Duration hosts_return_in(Duration poll) { return std::max(kHostsReturnIn, 2 * poll); }

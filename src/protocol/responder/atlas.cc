@@ -101,10 +101,10 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
   directory.site_known =
       roster_->members_in(hosts_site) > 0 || names_site(roster_->settings, hosts_site);
   auto& contacts = directory.contacts;
-  // With more sites than fit and no floors to rank them, each draw offers different ones.
-  if (in_region.size() + contacts.size() > kListedContacts && sites_.back().floor == 0ns) {
-    std::ranges::rotate(contacts,
-                        contacts.begin() + static_cast<ptrdiff_t>(draw % contacts.size()));
+  // With no floors to rank the sites, each draw has its own order, so that hosts spread over them.
+  for (auto* group : {&in_region, &contacts}) {
+    if (group->empty() || sites_.back().floor > 0ns) continue;
+    std::ranges::rotate(*group, group->begin() + static_cast<ptrdiff_t>(draw % group->size()));
   }
   // Only those can give the host its region's scope. The rest are for when the region is down.
   contacts.insert(contacts.begin(), in_region.begin(), in_region.end());

@@ -1,0 +1,167 @@
+#include "protocol/agent/schedule.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace sc {
+namespace {
+
+// A cold host may be one of a crowd that no server can answer. The first of these gaps cover a lost
+// packet or a dead seed, and the last goes on for good.
+constexpr std::array<Duration, 8> kColdGaps{24ms, 48ms, 600ms, 600ms, 600ms, 600ms, 1200ms, 2s};
+constexpr Duration kVettingGap = 100ms;
+constexpr double kSilentGap = 0.3;  // of a period
+
+// While requests are in vain, a host may send so many a period. It may run ahead of that by so many
+// periods, but not once it gets no time, unless it is paced and so has few rounds to spare.
+constexpr double kAllowance = 1.15 * kRequestsPerPeriod;
+constexpr double kCredit = 1.5;
+
+// A host comes early by this share of a period at most, or by the second while the pace is rising.
+constexpr double kEarliest = 0.875;
+constexpr double kEarliestInACrowd = 0.25;
+// It also waits so many round trips for each request, or twice as many at a start or under a pace.
+// Queues lengthen those, so hosts that are all too wide at once slow down before any server tells
+// them to.
+constexpr int kTripsPerRequest = 12;
+// Gaps vary by so much, or hosts that met the same queue would return together.
+constexpr double kSpread = 0.03;
+constexpr double kPacedSpread = 0.2;
+
+bool got_time(Phase phase) {
+  return phase == Phase::warming || phase == Phase::steady || phase == Phase::probation;
+}
+
+bool is_silent(Phase phase) { return phase == Phase::silent || phase == Phase::lost; }
+
+// A cold host has its own back-off, and a flood is no smaller for the hosts' restraint.
+bool pays(Phase phase) {
+  return phase != Phase::cold && phase != Phase::warming && phase != Phase::flooded;
+}
+
+}  // namespace
+
+LocalTime Schedule::next(bool open) const {
+  return std::min({open ? kNever : next_, due_by_, began_ + kLongestSilence});
+}
+
+void Schedule::begin(LocalTime now, double draw) {
+  if (got_time(last_.phase) || last_.phase == Phase::waiting) served_ = began_;
+  // An early round takes a whole place in the timetable.
+  waited_ = std::min(std::max(now - served_, scaled(pace_, 1 - kPacedSpread / 2)), kLongestSilence);
+  if (last_.phase == Phase::steady) {
+    const Duration hop = last_.hop;
+    usual_hop_ += (hop - usual_hop_) / (usual_hop_ > 0ns ? 4 : 1);
+    best_hop_ = best_hop_ == 0ns ? hop : std::min(hop, best_hop_ + (hop - best_hop_) / 16);
+    in_step_ = false;
+  }
+  // Hosts that thaw together are late together.
+  in_step_ |= now - next_ > Settings{}.host_poll || jumped_ >= began_;
+  streak_ = last_.phase == std::exchange(before_, last_.phase) ? std::min(streak_ + 1, 16) : 0;
+  pace_before_ = pace_;
+  paid_until_ =
+      last_.missed
+          ? owed_until_
+          : std::min(paid_until_ + scaled(now - began_, kRequestsPerPeriod / kAllowance), now);
+  began_ = now;
+  due_by_ = kNever;
+  draw_ = static_cast<float>(draw);
+}
+
+void Schedule::end(const Round& round, const Conditions& conditions, LocalTime now) {
+  last_ = round;
+  pace_ = conditions.pace;
+  next_ = began_ + wanted_gap(conditions);
+  owed_until_ = paid_until_;
+  if (round.missed && pays(round.phase)) {
+    const double credit = got_time(round.phase) || pace_ > 0ns ? kCredit : 0;
+    const Duration period = conditions.period();
+    owed_until_ = std::min(std::max(paid_until_, began_ - scaled(period, credit)) +
+                               scaled(period, round.requests / kAllowance),
+                           began_ + std::max(period, kLongestRetry));
+  }
+  next_ = std::max(next_, owed_until_);
+  if (is_silent(round.phase) && !is_silent(before_))
+    next_ = std::min(next_, began_ + scaled(kLongestFirstRetry, 1 - kPacedSpread * draw_));
+  next_ = std::max(next_, now);
+}
+
+Duration Schedule::wanted_gap(const Conditions& conditions) const {
+  const Duration period = conditions.period();
+  const auto up_to = [this](Duration gap, double early) { return scaled(gap, 1 - early * draw_); };
+  switch (last_.phase) {
+    case Phase::cold: {
+      const size_t earlier = before_ == Phase::cold ? streak_ + 1U : 0;
+      const Duration gap = kColdGaps.at(std::min(earlier, kColdGaps.size() - 1));
+      return std::max(up_to(std::max(gap, conditions.pace), earlier < 2 ? 0.5 : 0.75),
+                      conditions.timeout);
+    }
+    case Phase::vetting:
+      return std::max(kVettingGap, up_to(scaled(conditions.pace, kSilentGap), 0.5));
+    case Phase::waiting:
+      return up_to(period, 0.25);
+    case Phase::warming:
+      // On a quiet path, a second look at once tells whether the first was late.
+      if (before_ != Phase::warming && !conditions.jittery() && conditions.pace == 0ns) return 0ns;
+      return steady_gap(conditions);
+    case Phase::steady:
+      return in_step_ && conditions.pace == 0ns
+                 ? std::max(up_to(steady_gap(conditions), 1), conditions.timeout)
+                 : steady_gap(conditions);
+    case Phase::probation:
+      // Each answer replaces the span, so one that comes before that has aged widens it.
+      return up_to(period, before_ == Phase::probation ? kSpread : 0.5);
+    case Phase::silent:
+      return up_to(std::min(scaled(period, kSilentGap), kLongestFirstRetry), 0.5);
+    case Phase::flooded:
+      return up_to(scaled(Settings{}.host_poll, kSilentGap), 0.5);
+    case Phase::lost:
+      return up_to(std::max(period, kLongestRetry), kSpread);
+  }
+  return period;
+}
+
+// The rule for steady running: a host returns after a period, or as soon as drift would take its
+// hop past what it tolerates. It never comes late. See journal/one-schedule.md.
+Duration Schedule::steady_gap(const Conditions& conditions) const {
+  const Duration period = conditions.period();
+  const bool paced = conditions.pace > 0ns;
+  const Duration room =
+      last_.phase == Phase::warming && !paced ? 0ns : tolerated_hop(conditions) - last_.hop;
+  const bool rising =
+      period > scaled(std::max(pace_before_, conditions.poll), 1 + kEarliestInACrowd);
+  const double earliest = rising ? kEarliestInACrowd : kEarliest;
+  const double share = std::clamp(1.0 * room / (conditions.drift + 1ns), 1 - earliest, 1.0);
+  const Duration trips = (paced || last_.phase == Phase::warming ? 2 : 1) * kTripsPerRequest *
+                         std::min(last_.requests, 2) * conditions.round_trip;
+  const Duration gap = std::clamp(trips, scaled(period, share), period);
+  if (paced) return scaled(gap, 1 + kPacedSpread * (draw_ - 0.5));
+  return scaled(gap, 1 + kSpread * (last_.missed ? 1 : draw_));
+}
+
+// Only luck can beat a host's best hop, so without that it doesn't try. Nor does it let a site of
+// slower hosts make it much wider while servers have room. Less than a read's margin is worth no
+// request.
+Duration Schedule::tolerated_hop(const Conditions& conditions) const {
+  const Duration best = std::max(best_hop_ > 0ns ? best_hop_ : last_.hop, conditions.least_hop);
+  const Duration most =
+      conditions.pace > 0ns ? kLargestDuration : best + conditions.drift / 4 + conditions.luck / 2;
+  const Duration mark = std::clamp(conditions.mark > 0ns ? conditions.mark : usual_hop_,
+                                   best - conditions.luck, most);
+  return mark + conditions.drift + kReadMargin;
+}
+
+void Schedule::on_jump(LocalTime now, Duration period) {
+  const bool again = std::chrono::abs(now - jumped_) < period;
+  if (!again) jumped_ = now;
+  next_ = std::clamp(std::max(next_, began_ + period), now, now + (again ? period : 0ns));
+}
+
+void Schedule::on_new_counter(LocalTime now) {
+  began_ = served_ = std::clamp(began_, now - kLongestSilence, now);
+  paid_until_ = owed_until_ = std::min(paid_until_, now);
+  due_by_ = kNever;
+}
+
+}  // namespace sc

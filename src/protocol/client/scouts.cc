@@ -1,0 +1,86 @@
+#include "protocol/client/scouts.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace sc {
+namespace {
+
+// The most rounds between two requests to a contact that has offered better than the site in use;
+// to one that gives no time, since its site may be the best once it is back; and to any other.
+constexpr int kIfBetter = 3;
+constexpr int kIfDown = 8;
+constexpr int kIfWorse = 64;
+// No round trip on Earth is longer.
+constexpr Duration kFarthestReply = 600ms;
+
+}  // namespace
+
+void Scouts::turn_round(std::span<const Address> contacts) {
+  if (!std::ranges::equal(contacts, contacts_ | std::views::take(contacts.size()), {}, {},
+                          &Contact::address)) {
+    const std::vector<Contact> before = std::exchange(contacts_, {});
+    for (const Address& address : contacts) {
+      const auto known = std::ranges::find(before, address, &Contact::address);
+      contacts_.push_back(known != before.end() ? *known : Contact{address});
+    }
+    // A directory may name other servers of the best site.
+    const auto best = std::ranges::min_element(before, {}, &Contact::offer);
+    if (best != before.end() && best->offer < kLargestDuration &&
+        std::ranges::count(contacts, best->address) == 0)
+      contacts_.push_back(*best);
+  }
+  for (Contact& contact : contacts_) contact.rested = std::min(contact.rested + 1, UINT8_MAX);
+}
+
+void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
+                 std::vector<Inquiry>& out) {
+  for (; most > 0; --most) {
+    Contact* next = nullptr;
+    for (Contact& contact : contacts_) {
+      if (due(contact) && contact.rested > (next != nullptr ? next->rested : 0)) next = &contact;
+    }
+    if (next == nullptr) return;
+    // A request that may still be on its way is repeated, so that quick rounds don't outrun it.
+    if (next->nonce == 0 || std::chrono::abs(now - next->asked) > kFarthestReply ||
+        (next->state != Contact::State::unanswered && next->first == 0)) {
+      next->nonce = random() | 1;
+      next->asked = now;
+      next->first = 0;
+      next->state = Contact::State::unanswered;
+    }
+    next->rested = 0;
+    next->patience = std::clamp(4 * next->patience, kIfBetter + 1, kIfWorse);
+    out.push_back({next->address, next->nonce, Listing::servers_site});
+  }
+}
+
+void Scouts::search(size_t most, LocalTime now, Random& random, std::vector<Inquiry>& out) {
+  ask(most, [](const Contact&) { return true; }, now, random, out);
+}
+
+void Scouts::review(std::span<const Source> in_use, Duration width, size_t most, LocalTime now,
+                    Random& random, std::vector<Inquiry>& out) {
+  const auto due = [&](const Contact& contact) {
+    const auto same = [&](const Source& source) {
+      return source.server.address == contact.address;
+    };
+    if (std::ranges::any_of(in_use, same)) return false;
+    if (clearly_narrower(contact.offer, width)) return contact.rested >= kIfBetter;
+    const bool down = contact.state != Contact::State::answered;
+    return contact.rested >= std::min<int>(contact.patience, down ? kIfDown : kIfWorse);
+  };
+  ask(most, due, now, random, out);
+}
+
+void Scouts::favour_first() {
+  if (!contacts_.empty()) contacts_.front().offer = 0ns;
+}
+
+Contact* Scouts::find(uint64_t nonce) {
+  const auto found = std::ranges::find(contacts_, nonce, &Contact::nonce);
+  return nonce == 0 || found == contacts_.end() ? nullptr : &*found;
+}
+
+}  // namespace sc

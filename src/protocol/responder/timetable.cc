@@ -1,0 +1,89 @@
+#include "protocol/responder/timetable.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sc {
+namespace {
+
+constexpr double kThreadsShare = 0.7;
+constexpr double kNetworksShare = 0.45;
+constexpr double kSaturated = 0.9;
+// The share of rounds that end under the mark: while hosts are paced; while no period has room for
+// them all; and otherwise, less so much for each share of their requests that they leave unused.
+constexpr double kUnderIfPaced = 0.5;
+constexpr double kUnderIfOverfull = 0.85;
+constexpr double kUnderAtFullShare = 0.7;
+constexpr double kUnderPerSurplus = 20;
+// Hosts may ask more often than the cluster's poll, as they do while a server wants their time. So
+// a long poll must leave room for a pace.
+constexpr Duration kLongestUnpaced = Settings{}.host_poll;
+
+void approach(double& mean, double value, double weight) {
+  mean += (value - mean) * std::min(weight, 1.0);
+}
+
+}  // namespace
+
+void Timetable::on_request(const HostRequest& request, bool local) {
+  if (request.host == 0) {
+    ++seen_.others;
+    return;
+  }
+  // An agent of 0.4.0 doesn't say, but keeps to any pace of up to 2 s on average.
+  const Duration kept = std::min<Duration>(period_, 2s);
+  const Attendance said = request.attendance.value_or(
+      Attendance{.waited_us = static_cast<uint32_t>(kept / kRequestsPerPeriod / 1us),
+                 .last_asked_ms = static_cast<uint16_t>(kept / 1ms)});
+  // Hosts that return from an outage are no more for having waited long.
+  const Duration waited = std::min<Duration>(said.waited_us * 1us, period_ * 5 / 4);
+  seen_.waits += waited;
+  ++(waited > 0ns ? seen_.agents : seen_.others);
+  if (!local) return;
+  if (said.last_lost) {
+    network_.on_report(said.last_asked_ms * 1ms, std::nullopt);
+  } else if (request.round_trip_us > 0) {
+    network_.on_report(said.last_asked_ms * 1ms, request.round_trip_us * 1us);
+  }
+  if (request.aim_ns == 0) return;
+  approach(surplus_, 1 - 1.0 * kRequestsPerPeriod * waited / period_,
+           1 / std::max(8 * hosts_, 64.0));
+  move_mark(Duration{request.aim_ns});
+}
+
+// A running quantile of the hops that rounds end with. It takes several periods to move, so it
+// doesn't chase a queue. Without a pace, which quantile it is holds hosts to their share.
+void Timetable::move_mark(Duration hop) {
+  double under = std::clamp(kUnderAtFullShare + kUnderPerSurplus * surplus_, 0.05, 0.95);
+  if (pace_ > 0ns) under = pace_ > kLongestSilence ? kUnderIfOverfull : kUnderIfPaced;
+  if (mark_ == 0ns) mark_ = hop;
+  mark_ += scaled(mark_, (hop > mark_ ? under : under - 1) / std::max(hosts_, 32.0));
+  // After a fault or the rush of a start, it may be far too high.
+  if (hop < (pace_ > 0ns || surplus_ > 0 ? mark_ / 2 : mark_ * 3 / 4))
+    mark_ -= scaled(mark_, 1 / std::clamp(hosts_, 3.0, 64.0));
+}
+
+void Timetable::on_load(double busy, Duration over, Duration poll) {
+  const double seconds = 1.0 * over / 1s;
+  const auto rate = [seconds](size_t count) { return static_cast<double>(count) / seconds; };
+  network_.on_load(rate(seen_.agents + seen_.others), busy > kSaturated, over, period_);
+  approach(busy_, std::clamp(busy, 0.0, 1.0), 3 * seconds);
+  approach(agents_rate_, rate(seen_.agents), 3 * seconds);
+  approach(others_rate_, rate(seen_.others), 3 * seconds);
+  // The count follows a clear rise within half a period, and all else over one and a half.
+  const double counted = 1.0 * seen_.waits / over;
+  const double noise = 3 / std::sqrt(static_cast<double>(seen_.agents + 1));
+  approach(hosts_, counted, 1.0 * over / period_ / (counted > hosts_ * (1 + noise) ? 0.5 : 1.5));
+  seen_ = {};
+
+  // Each of the others takes a host's place. But a flood must not take more than half of them.
+  const double cost = busy_ / std::max(agents_rate_ + others_rate_, 1.0);
+  const double budget =
+      1 / std::max({cost / kThreadsShare, 1 / (network_.requests_per_s() * kNetworksShare), 1e-9});
+  const double left = std::max(budget - others_rate_, budget / 2);
+  const Duration fills = std::min(scaled(1s, kRequestsPerPeriod * hosts_ / left), kSlowestPace);
+  pace_ = fills > std::min(poll, kLongestUnpaced) ? fills : 0ns;
+  period_ = std::min(std::max(poll, pace_), kLongestSilence);
+}
+
+}  // namespace sc

@@ -1,0 +1,56 @@
+#pragma once
+
+// What one thread of a server tells its hosts about when to ask: the pace, and the mark.
+//
+// The pace is the period at which its hosts fill its budget: 45% of what the network carries, or
+// 70% of its own time. The rest is for the hosts of a server that dies. It counts the hosts and
+// stores none, since the waits that one reports add up to a second in each second.
+//
+// The mark is the hop above which a host comes early; see agent/schedule.h.
+//
+// Both cost only drift, so nothing that makes a span right depends on them.
+
+#include "protocol/responder/capacity.h"
+#include "protocol/sync/messages.h"
+
+namespace sc {
+
+class Timetable {
+ public:
+  // `local`: the host is of the server's own site.
+  void on_request(const HostRequest& request, bool local);
+  // A packet that was too old to read. If it was a host's, the next request reports its wait.
+  void on_expired() { ++seen_.agents; }
+  void on_forged() { ++seen_.others; }
+  // The thread worked for the share `busy` of the last `over`. Hosts' own period is `poll`.
+  void on_load(double busy, Duration over, Duration poll);
+
+  // 0 while there is room for all hosts at their poll.
+  Duration pace() const { return pace_; }
+  // 0 until a host has reported a hop.
+  Duration mark() const { return mark_; }
+
+ private:
+  // Since the last `on_load`.
+  struct Seen {
+    Duration waits{};   // of the hosts, each shared among the servers that it asks
+    size_t agents = 0;  // requests that keep to the timetable
+    size_t others = 0;  // remote reads, probes, retries and floods
+  };
+
+  void move_mark(Duration hop);
+
+  Capacity network_;
+  Seen seen_;
+  Duration period_ = Settings{}.host_poll;
+  Duration pace_{};
+  Duration mark_{};
+  double hosts_ = 0;
+  // Means over a third of a second.
+  double busy_ = 0;
+  double agents_rate_ = 0;
+  double others_rate_ = 0;
+  double surplus_ = 0;  // the share of local hosts' requests that are beyond two a period
+};
+
+}  // namespace sc

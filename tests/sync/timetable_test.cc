@@ -1,0 +1,144 @@
+#include "protocol/responder/timetable.h"
+
+#include <gtest/gtest.h>
+
+namespace sc {
+namespace {
+
+constexpr Duration kStep = 100ms;
+constexpr Duration kPoll = 200ms;
+
+// Hosts that keep to the pace at once, behind a network of some capacity.
+class Crowd : public testing::Test {
+ protected:
+  Duration period() const { return std::clamp(timetable.pace(), kPoll, kLongestSilence); }
+  double rate() const { return kRequestsPerPeriod * hosts * 1s / period(); }
+
+  void pass(Duration length) {
+    for (Duration time{}; time < length; time += kStep) {
+      const double through = std::min(capacity / rate(), 1.0) * (1 - loss);
+      const auto count = static_cast<int>(rate() * through * kStep / 1s);
+      const Duration trip = round_trip + (rate() > capacity ? full_queue : 0ns);
+      HostRequest request{.host = 1};
+      for (int n = 0; n < count; ++n) {
+        if (!of_040) {
+          request.attendance = {static_cast<uint32_t>(period() / kRequestsPerPeriod / 1us),
+                                static_cast<uint16_t>(period() / 1ms), n >= count * through};
+        }
+        request.round_trip_us = static_cast<uint32_t>((trip + n % 2 * stall) / 1us);
+        request.aim_ns = 100'000 + n % 101 * 1000;
+        timetable.on_request(request, local);
+      }
+      for (int n = 0; n < flood * kStep / 1s; ++n) timetable.on_forged();
+      timetable.on_load((rate() * through + flood) * cost / 1s, kStep, kPoll);
+    }
+  }
+
+  Timetable timetable;
+  double hosts = 1000;
+  double capacity = 1e9;
+  double loss = 0;
+  double flood = 0;
+  Duration full_queue{};
+  Duration round_trip = 100us;
+  Duration stall{};  // of every other exchange
+  Duration cost{};
+  bool local = true;
+  bool of_040 = false;
+};
+
+TEST_F(Crowd, IsNotPacedWhileThereIsRoom) {
+  cost = 60us;
+  pass(10s);
+  EXPECT_EQ(timetable.pace(), 0s);
+}
+
+TEST_F(Crowd, FillsTheThreadsShareWhateverItsSizeOrRelease) {
+  cost = 100us;
+  for (const bool old : {false, true}) {
+    for (const double size : {1000, 4000, 2000}) {
+      of_040 = old;
+      hosts = size;
+      pass(15s);
+      EXPECT_NEAR(rate(), 7000, 100) << size;
+    }
+  }
+}
+
+TEST_F(Crowd, IsHeldUnderHalfOfWhatANetworkCarriesWhetherThatQueuesOrDrops) {
+  for (const Duration queue : {0ms, 40ms}) {
+    for (const double limit : {3000, 8000}) {
+      timetable = {};
+      full_queue = queue;
+      capacity = limit;
+      pass(10s);
+      EXPECT_LT(rate(), limit / 2);
+      EXPECT_GT(rate(), limit / 4);
+    }
+  }
+}
+
+TEST_F(Crowd, GetsMoreOnceTheNetworkCarriesMore) {
+  capacity = 8000;
+  pass(10s);
+  ASSERT_GT(timetable.pace(), 0s);
+  capacity = 1e9;
+  pass(5min);
+  EXPECT_EQ(timetable.pace(), 0s);
+}
+
+TEST_F(Crowd, IsSlowedOnlyBrieflyByAWorsePathOrAPassingFault) {
+  for (const bool passing : {false, true}) {
+    for (const bool lossy : {false, true}) {
+      const auto fault = [&](bool on) {
+        loss = on && lossy ? 0.3 : 0;
+        round_trip = on && !lossy ? 2ms : 100us;
+      };
+      timetable = {};
+      fault(false);
+      pass(2s);
+      fault(true);
+      pass(500ms);
+      ASSERT_GT(timetable.pace(), 0s);
+      fault(!passing);
+      pass(8s);
+      EXPECT_EQ(timetable.pace(), 0s) << passing << lossy;
+    }
+  }
+}
+
+TEST_F(Crowd, IsNotSlowedByDelaysThatSpareTheQuickerExchanges) {
+  stall = 20ms;
+  pass(1s);
+  EXPECT_EQ(timetable.pace(), 0s);
+}
+
+TEST_F(Crowd, OfAnotherSiteSlowsNobodyByItsOwnPath) {
+  local = false;
+  loss = 0.5;
+  round_trip = 80ms;
+  pass(1s);
+  EXPECT_EQ(timetable.pace(), 0s);
+}
+
+TEST_F(Crowd, KeepsHalfOfTheBudgetInAFlood) {
+  cost = 100us;
+  flood = 6000;
+  pass(10s);
+  EXPECT_NEAR(rate(), 3500, 100);
+}
+
+TEST_F(Crowd, ThatNoPaceCanFitIsToldSo) {
+  cost = 1ms;
+  pass(30s);
+  EXPECT_GT(timetable.pace(), kLongestSilence);
+}
+
+TEST_F(Crowd, IsGivenItsMedianHopAsTheMarkWhilePaced) {
+  cost = 100us;
+  pass(10s);
+  EXPECT_NEAR(timetable.mark() / 1us, 150, 5);
+}
+
+}  // namespace
+}  // namespace sc
