@@ -15,7 +15,7 @@ and where the code differs from the first text. [What it costs](own-scopes-costs
 
 `Voter` and `Claimant` hold the tokens and claims. The claimant reads no clock: it is told who seems present, and may be told wrong. So a test can drive both with any order of messages, against
 the model's invariant. Its first version committed 656 frames in 2,000 runs, because two steerers that call equally often take each other's
-tokens before either commits. One is now the busier for a while, and the test fails if too few frames, takeovers or changes happen.
+tokens before either commits. One is now the busier for a while, and the test fails if too few frames, takeovers or changes happen. It misses a voter that keeps its horizon through a generation, which has a test of its own.
 
 ## The floor on the disk
 

@@ -41,14 +41,23 @@ class Trial {
     const ServerId voter = 1 + random_.below(kServers);
     const uint64_t draw = random_.below(1000);
     for (uint64_t left = random_.below(5); left > 0; --left) deliver();
-    if (draw < 700) return call(n, voter);
-    if (draw < 860) return save(voter);
-    if (draw < 960) return terms_[n]->probed ? make_frame(*terms_[n]) : probe(*terms_[n]);
-    if (draw < 975) return terms_[n]->claimant.call_roll();
-    if (draw < 982) return restart(voter);
-    if (draw < 990) return voters_.at(voter).follow(generations_.back(), {}, true);
-    if (draw < 994) return begin_term(n);
-    change_voters();
+    if (draw < 700) {
+      call(n, voter);
+    } else if (draw < 860) {
+      save(voter);
+    } else if (draw < 960) {
+      terms_[n]->probed ? make_frame(*terms_[n]) : probe(*terms_[n]);
+    } else if (draw < 975) {
+      terms_[n]->claimant.call_roll();
+    } else if (draw < 982) {
+      restart(voter);
+    } else if (draw < 990) {
+      voters_.at(voter).follow(generations_.back(), {}, true);
+    } else if (draw < 994) {
+      begin_term(n);
+    } else {
+      change_voters();
+    }
   }
 
   size_t commits() const { return committed_.count(); }
@@ -316,6 +325,18 @@ TEST_F(Voting, ALateClaimSetsNoVoterBack) {
   voter(0).on_claim(late, {});
   const Joined told = voter(0).on_join({kKey, claimant->electorate(), 2, 1}).value();
   EXPECT_EQ(told.last.value().horizon, ClusterTime{2h});
+}
+
+TEST_F(Voting, AVoterForgetsWithEachGeneration) {
+  for (const size_t n : {0, 1}) join(n, /*sure=*/true);
+  claimant->on_probe();
+  commit(1h);
+  Electorate electorate = claimant->electorate();
+  EXPECT_FALSE(voter(0).on_join({kKey, electorate, 2, 1}).value().forgotten);
+  ++electorate.generation.sequence;
+  voter(0).follow(electorate, {}, true);
+  save(0);
+  EXPECT_TRUE(voter(0).on_join({kKey, electorate, 3, 1}).value().forgotten);
 }
 
 TEST_F(Voting, TheWaitTakesTwoCountersAndTheTokensFromBeforeIt) {
