@@ -21,7 +21,7 @@ A host that is past a third of the promise also asks a third server. Simulated r
 **Cost.** Hosts that were being paced can't tell the servers' death from a flood. With 20,000 of them and 12 servers dead for 11 s, they sent up to 610,000 requests a
 second, where they had sent 400,000 for 6 s. Traffic was back to normal 2 s after the servers' return, as before.
 
-**Open.** The kernel drops a host's request like any other, so a host's chance falls as the flood grows, and at some size any rate of asking fails. One that never
+**Since mended by [tickets](../../tickets.md).** Without them, the kernel drops a host's request like any other, so a host's chance falls as the flood grows, and at some size any rate of asking fails. One that never
 gets a reply may ask only a little more than its share, or loss would multiply the traffic. It would take a filter ahead of the socket.
 
 Tests: `tests/sim/faults/load/flood-behind-long-queues.toml`, and `flood_past_five_ms`, which may still fail.

@@ -13,7 +13,7 @@ none is longer than 2 s. So nothing drained the queues.
 
 A cap of 200 ms also passed, but was wider in most runs. Capping only while the server wants its hosts still left 6.5 ms.
 
-**Open.** At a `poll_ms` of 1000 or more, a flood of ten times the capacity takes hosts past 5 ms: to 6.5 ms at 1000, where it was 11.2, and to 12.5 at 5000. A flooded host asks only four times in each poll.
+**Since mended by [tickets](../../tickets.md).** Without them, at a `poll_ms` of 1000 or more, a flood of ten times the capacity takes hosts past 5 ms: to 6.5 ms at 1000, where it was 11.2, and to 12.5 at 5000. A flooded host asks only four times in each poll.
 
 **The attempt, which was undone.** A host between a third of the promise and all of it retried failed rounds as at the default poll. That passed the flood in 100 of 100 seeds at 1000 and 2000,
 and in 48 of 50 at 5000. But a host can't tell a flood from an outage, and a long poll is chosen because the network carries no more. With 3,000 hosts at `poll_ms` 2000 and `packet_us = 100`,
@@ -21,4 +21,4 @@ all servers were stopped for 7 s. Hosts then passed 5 ms after the return in 9 o
 
 Hurrying only hosts that have heard of a pace failed the flood in 16 of 16 seeds at 2000, since some hear nothing. Retrying silence at 500 ms failed it in 4 of 16.
 
-Tests: `tests/sim/faults/load/hurried-hosts-of-a-long-poll.toml`, and `flood-at-a-long-poll`, which is expected to fail.
+Tests: `tests/sim/faults/load/hurried-hosts-of-a-long-poll.toml`, and `flood-at-a-long-poll`.
