@@ -8,20 +8,20 @@ Hosts already share a clock with their servers, so nothing is handed out or stor
 
 ## Figures
 
-The simulator's widest half-width in ms, with one seed, and the agent as it was before its schedule. The files are in `tests/sim/faults/load` and `tests/cases/load`.
+The simulator's widest half-width in ms, with one seed. In brackets is the agent as it was before its schedule. The files are in `tests/sim/faults/load` and `tests/cases/load`.
 
 | flood, in times the capacity | one queue | tickets |
 | --- | --- | --- |
-| 23, from a load generator with a host key, for 26 s | 5.58 | 0.62 |
-| 10, at `poll_ms` 2000, for 30 s | 11.38 | 0.99 |
-| 23 for 13 s, replaying one request | 4.83 | 0.64 |
-| the same, replaying 2,100, each from its arrival on | 4.83 | 1.10 |
-| 23 for 13 s, while all servers restart | 4.88 | 0.80 |
-| 23 for 13 s, always replaying the newest request (a trial, in no file) | 4.83 | **4.87** |
+| 23, from a load generator with a host key, for 26 s | 8.55 (5.58) | 0.35 (0.62) |
+| 10, at `poll_ms` 2000, for 30 s | 11.72 (11.38) | 0.99 (0.99) |
+| 23 for 13 s, replaying one request | 4.93 (4.83) | 0.51 (0.64) |
+| the same, replaying 2,100, each from its arrival on | 5.04 (4.83) | 0.77 (1.10) |
+| 23 for 13 s, while all servers restart | 4.87 (4.88) | 0.57 (0.80) |
+| 23 for 13 s, always replaying the newest request (a trial, in no file) | (4.83) | **(4.87)** |
 
-In the first row hosts also sent 584 requests a second, where they had sent 2,413. The simulator charges nothing for the filter.
+In the first row the earlier agents also sent 584 requests a second, where they had sent 2,413. The simulator charges nothing for the filter.
 
-With real processes, `flood_past_five_ms` was cut to two senders and 20 s, on four cores of a busy machine: 8 times what was answered.
+With real processes and the earlier agent, `flood_past_five_ms` was cut to two senders and 20 s, on four cores of a busy machine: 8 times what was answered.
 Hosts reached 0.39 and 0.41 ms, and in turn with 0.4.0, 2.19 and 2.3.
 
 ## Other options
