@@ -25,6 +25,11 @@ ServerSnapshot serving() {
 
 Address free_port() { return must(HttpServer::start(Address::v4(0x7f000001, 0), {}))->address(); }
 
+// Other than an expected one.
+bool has_width(const std::string& text) {
+  return testing::Value(text, testing::ContainsRegex("(server|scope|utc|hosts)_half_width"));
+}
+
 TEST(Metrics, NamesStayInsideTheirLabels) {
   ServerSnapshot snapshot = serving();
   snapshot.self.name = "a\"} 1\\\xff";
@@ -43,7 +48,7 @@ TEST(Metrics, ASitesOnlyServerServesOnlyIfItIsDeclared) {
       EXPECT_THAT(text, testing::ContainsRegex(
                             fmt::format("spanclock_server_{}\\{{[^\n]* {:d}\n", name, value)));
     }
-    EXPECT_EQ(text.find("half_width") != std::string::npos, declared);
+    EXPECT_EQ(has_width(text), declared);
     EXPECT_EQ(text.find("scope_serving") != std::string::npos, declared);
   }
 }
@@ -52,7 +57,7 @@ TEST(Metrics, AServerWithNoTimeHasNoWidth) {
   ServerSnapshot snapshot = serving();
   snapshot.status.span.reset();
   const std::string text = server_metrics(snapshot, 0s);
-  EXPECT_THAT(text, Not(HasSubstr("half_width")));
+  EXPECT_FALSE(has_width(text));
   EXPECT_THAT(text, testing::ContainsRegex("spanclock_server_serving\\{[^\n]*\\} 0\n"));
   EXPECT_THAT(text, testing::ContainsRegex("spanclock_server_replies_total\\{[^\n]*\\} 12\n"));
 }
