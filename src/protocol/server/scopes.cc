@@ -55,10 +55,17 @@ void Scopes::on_message(ServerId from, const Join& join, Mail& out) {
                      silence(holder) < roster_->settings.takeover_after &&
                      !join.bid.beats(holder.bid);
   if (std::is_lt(order) || (std::is_eq(order) && taken)) return;
-  seat.holder = {from, join.bid, now_};
+  // One that can't hear the answers would never be backed, and must not keep others from trying.
+  const auto unused = seat.unused_since.find(from);
+  const Duration takeover = roster_->settings.takeover_after;
+  const bool deaf = std::is_eq(order) && !join.bid.backed && unused != seat.unused_since.end() &&
+                    now_ - unused->second > takeover;
+  if (deaf && holder.server != from && silence(holder) < takeover) return;
+  seat.holder = {from, join.bid, deaf ? holder.heard : now_};
   seat.awaits_disk.reset();
-  if (from != self_) seat.steerer.reset();
+  if (from != self_ && !deaf) seat.steerer.reset();
   if (auto joined = seat.voter.on_join(join)) {
+    if (from != self_) seat.unused_since.try_emplace(from, now_);
     joined->wall = wall_;
     out.letters.push_back({from, *joined});
   } else {
@@ -68,6 +75,8 @@ void Scopes::on_message(ServerId from, const Join& join, Mail& out) {
 
 bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   Seat& seat = seat_of(claim.key);
+  seat.unused_since.erase(from);
+  if (claim.bid.backed) seat.unused_since.clear();
   auto claimed = seat.voter.on_claim(claim, now_);
   if (!claimed) return false;
   claimed->wall = wall_;

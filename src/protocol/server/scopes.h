@@ -68,6 +68,7 @@ class Scopes {
   struct Seat {
     Voter voter;
     Holder holder;
+    std::map<ServerId, LocalTime> unused_since;  // those that were given a token, and made no claim
     std::optional<std::variant<Join, Claim>> awaits_disk;  // the holder's last message
     std::vector<ServerId> anchors;                         // by the holder's news
     std::optional<LocalTime> framed_at;                    // when that last had a new frame
