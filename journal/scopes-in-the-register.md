@@ -45,3 +45,8 @@ Both faults were found by argument, before any run.
 
 The design frees a name once cluster time has passed all that the scope's floor allows. A scope that lags the cluster passes that early, and one whose
 voters were given up hands over no floor. So the wait runs from the cluster's own horizon, if that is higher.
+
+## What is left
+
+With the old list dropped at once, `rival-servers-added-in-a-cut` has 974 reads out of order. With it there are none, but the site is 11 ms wide after the heal of a 38 s cut.
+The design has the old servers give time until they have handed over. They only vote, so the new ones go on from their own, wider spans.
