@@ -38,6 +38,12 @@ uint32_t Atlas::digest_of(const Site& site, bool only_anchors) {
   return static_cast<uint32_t>(digest);
 }
 
+uint32_t Atlas::servers_digest(const Site& site) const {
+  return roster_->settings.feature_level >= kOwnScopesLevel
+             ? digest_of(site, /*only_anchors=*/false)
+             : 0;
+}
+
 uint32_t Atlas::anchors_digest(SiteId site) const {
   const auto found = std::ranges::find(sites_, site, &Site::id);
   return found == sites_.end() ? 0 : digest_of(*found, /*only_anchors=*/true);
@@ -89,8 +95,7 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
     }
     if (site.id == hosts_site) {
       directory.site_scope = true;
-      if (roster_->settings.feature_level >= kOwnScopesLevel)
-        directory.home_servers = digest_of(site, /*only_anchors=*/false);
+      directory.home_servers = servers_digest(site);
       continue;
     }
     const bool favoured =
