@@ -50,3 +50,4 @@ Ties wait 2 s, since a vote of the hosts gives a far narrower span.
 | A region whose floors are looser than the cluster's fell back on its tie. | Its first pins were wider than D. | The birth adds the steerer's longest round trip. |
 | A site whose servers' clocks all jumped waited for an era. | Its voters kept their tokens, so the steerer had only the ties from when it joined them. | Voters send their newest while they time a wait. |
 | A site that was frozen for 0.1 s stayed 60 ms wide. | Its spans could be read, so it never tried ties, and the wide spans replaced those. | A voter keeps a tie that is far better than its span, and offers it. |
+| A site widened beside a steerer that lost most of what it was sent. | It heard enough to keep its voters, and too little for a frame. | It gives up if too few reports come from servers that run. |
