@@ -121,6 +121,8 @@ class Leeway {
   void mark(Strike& strike);
   void note_outage();
   void note_steps_beside_cuts();
+  Duration covered_steps(Scope scope, Ground ground) const;
+  void allow_own(SiteIndex at, Scope scope, Ground ground, bool renewed);
   void allow(SiteIndex at, Ground ground, Duration elapsed);
 
   const Scenario* scenario_;
