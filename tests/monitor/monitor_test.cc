@@ -13,7 +13,6 @@ namespace sc::test {
 namespace {
 
 using testing::HasSubstr;
-using testing::Not;
 
 ServerSnapshot serving() {
   return {.self = {"s1", "a"},
