@@ -6,9 +6,8 @@ namespace sc {
 namespace {
 
 constexpr Duration kMark = 100us;
-constexpr std::array kPhases{Phase::cold,    Phase::vetting, Phase::waiting,
-                             Phase::warming, Phase::steady,  Phase::probation,
-                             Phase::silent,  Phase::flooded, Phase::lost};
+constexpr std::array kPhases{Phase::cold,   Phase::vetting,   Phase::waiting, Phase::warming,
+                             Phase::steady, Phase::probation, Phase::silent,  Phase::lost};
 
 class Scheduling : public testing::Test {
  protected:

@@ -128,6 +128,14 @@ TEST_F(Crowd, KeepsHalfOfTheBudgetInAFlood) {
   EXPECT_NEAR(rate(), 3500, 100);
 }
 
+TEST_F(Crowd, IsPacedEvenIfAllItsRequestsAreTooOldToRead) {
+  for (int step = 0; step < 50; ++step) {
+    for (int n = 0; n < 200; ++n) timetable.on_expired();
+    timetable.on_load(1, kStep, kPoll);
+  }
+  EXPECT_NEAR(timetable.pace() / 1ms, 1100, 100);
+}
+
 TEST_F(Crowd, ThatNoPaceCanFitIsToldSo) {
   cost = 1ms;
   pass(30s);

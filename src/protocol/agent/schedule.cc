@@ -7,9 +7,15 @@
 namespace sc {
 namespace {
 
-// A cold host may be one of a crowd that no server can answer. The first of these gaps cover a lost
-// packet or a dead seed, and the last goes on for good.
-constexpr std::array<Duration, 8> kColdGaps{24ms, 48ms, 600ms, 600ms, 600ms, 600ms, 1200ms, 2s};
+// A cold host may be one of a crowd that no server can answer. Its first gaps cover a lost packet
+// or a dead seed, the next scatter a small crowd, and the last goes on for good.
+struct Gap {
+  Duration longest{};
+  double spread = 0;
+};
+constexpr std::array kColdGaps{Gap{24ms, 0.5},   Gap{48ms, 0.5},   Gap{600ms, 0.75},
+                               Gap{600ms, 0.75}, Gap{600ms, 0.75}, Gap{600ms, 0.75},
+                               Gap{2s, 0.2}};
 constexpr Duration kVettingGap = 100ms;
 constexpr double kSilentGap = 0.3;  // of a period
 
@@ -35,10 +41,8 @@ bool got_time(Phase phase) {
 
 bool is_silent(Phase phase) { return phase == Phase::silent || phase == Phase::lost; }
 
-// A cold host has its own back-off, and a flood is no smaller for the hosts' restraint.
-bool pays(Phase phase) {
-  return phase != Phase::cold && phase != Phase::warming && phase != Phase::flooded;
-}
+// A host that can't read yet has its own back-off.
+bool pays(Phase phase) { return phase != Phase::cold && phase != Phase::warming; }
 
 }  // namespace
 
@@ -93,9 +97,8 @@ Duration Schedule::wanted_gap(const Conditions& conditions) const {
   switch (last_.phase) {
     case Phase::cold: {
       const size_t earlier = before_ == Phase::cold ? streak_ + 1U : 0;
-      const Duration gap = kColdGaps.at(std::min(earlier, kColdGaps.size() - 1));
-      return std::max(up_to(std::max(gap, conditions.pace), earlier < 2 ? 0.5 : 0.75),
-                      conditions.timeout);
+      const auto [longest, spread] = kColdGaps.at(std::min(earlier, kColdGaps.size() - 1));
+      return std::max(up_to(std::max(longest, conditions.pace), spread), conditions.timeout);
     }
     case Phase::vetting:
       return std::max(kVettingGap, up_to(scaled(conditions.pace, kSilentGap), 0.5));
@@ -114,8 +117,6 @@ Duration Schedule::wanted_gap(const Conditions& conditions) const {
       return up_to(period, before_ == Phase::probation ? kSpread : 0.5);
     case Phase::silent:
       return up_to(std::min(scaled(period, kSilentGap), kLongestFirstRetry), 0.5);
-    case Phase::flooded:
-      return up_to(scaled(Settings{}.host_poll, kSilentGap), 0.5);
     case Phase::lost:
       return up_to(std::max(period, kLongestRetry), kSpread);
   }

@@ -21,7 +21,6 @@ enum class Phase : uint8_t {
   steady,     // it got time
   probation,  // it got time, but its own clocks have lately jumped
   silent,     // replies are missing, and could still keep the promised width
-  flooded,    // the same, because a flood that obeys no pace takes most of them
   lost,       // nobody replied, and it is past that width
 };
 
@@ -76,7 +75,6 @@ class Schedule {
 
   // As this round began: the time since the last that had a reply. Servers count hosts by it.
   Duration waited() const { return waited_; }
-  Phase last_phase() const { return last_.phase; }
   // The hop that the last round ended with; 0 if it gave no time.
   Duration last_hop() const { return last_.hop; }
   // The hop that the host lets its span grow to.

@@ -155,7 +155,7 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   if (!gave_time || rebooted) source.samples.reset();
   const bool favourite = &source < sources_.data() + kMostFavourites;
   if (favourite || waits_.last() == 0ns) time_reply(round_trip);
-  note_wait(reply, round_trip);
+  last_wait_ = round_trip;
   const Duration before =
       std::exchange(source.round_trip, std::max(round_trip - Duration{reply.queued_ns}, 1ns));
   if (!gave_time) return rebooted;
@@ -178,15 +178,8 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   return rebooted;
 }
 
-void Pool::hear_late(const HostReply& reply) {
-  if (mute_rounds_ == 0) return;
-  time_reply(timeout());
-  note_wait(reply, std::max(last_wait_, Duration{reply.queued_ns}));
-}
-
-void Pool::note_wait(const HostReply& reply, Duration wait) {
-  last_wait_ = wait;
-  flooded_ = reply.pace_us == 0 && Duration{reply.queued_ns} > kShortestTimeout;
+void Pool::hear_late() {
+  if (mute_rounds_ > 0) time_reply(timeout());
 }
 
 size_t Pool::awaited() const {
@@ -407,9 +400,7 @@ void Pool::time_reply(Duration round_trip) {
 }
 
 Duration Pool::timeout() const {
-  // A full queue delays all replies alike.
-  const Duration usual = flooded_ && dry_rounds_ > 0 ? last_wait_ : waits_.patience();
-  return std::min<Duration>(kShortestTimeout + usual, 600ms);
+  return std::min<Duration>(kShortestTimeout + waits_.patience(), 600ms);
 }
 
 }  // namespace sc

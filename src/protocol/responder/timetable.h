@@ -19,9 +19,13 @@ class Timetable {
  public:
   // `local`: the host is of the server's own site.
   void on_request(const HostRequest& request, bool local);
-  // A packet that was too old to read. If it was a host's, the next request reports its wait.
-  void on_expired() { ++seen_.agents; }
   void on_forged() { ++seen_.others; }
+  // A packet was too old to read. It may be a host's, and a thread that can read none must not take
+  // its hosts for gone. If it is a flood's, this slows hosts to about a round a second at most.
+  void on_expired() {
+    ++seen_.others;
+    seen_.waits += Settings{}.host_poll;
+  }
   // The thread worked for the share `busy` of the last `over`. Hosts' own period is `poll`.
   void on_load(double busy, Duration over, Duration poll);
 
