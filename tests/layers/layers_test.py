@@ -45,8 +45,9 @@ class Layers(unittest.TestCase):
             "protocol/client/trust.h -> protocol/client/verdict.h -> protocol/client/pool.h")
 
     def test_a_listed_file_is_renamed(self) -> None:
-        (self.sources / "protocol/agent/aim.h").rename(self.sources / "protocol/agent/goal.h")
-        self.assert_fails_with("src/protocol/agent/aim, which is gone")
+        for file in list(self.sources.glob("protocol/agent/warm_up.*")):
+            file.rename(file.with_stem("start"))
+        self.assert_fails_with("src/protocol/agent/warm_up, which is gone")
 
     def test_a_layer_uses_a_later_one(self) -> None:
         self.include("common/time/span.h", "protocol/sync/card.h")

@@ -125,8 +125,8 @@ class Finder {
   bool readable_ = false;    // the host's own span, as the round began
   bool home_stale_ = false;  // a server has a newer directory
   bool away_stale_ = false;
-  bool search_next_ = false;       // a reply gave reason to search in the next round
-  bool searches_on_news_ = false;  // this is that round
+  bool search_next_ = false;     // a reply gave reason to search in the next round
+  bool searched_again_ = false;  // it has, since its own site last worked
 };
 
 }  // namespace sc

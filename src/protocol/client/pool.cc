@@ -70,7 +70,8 @@ bool Pool::lacks_a_scope(const Source& source) const {
          });
 }
 
-void Pool::rank() {
+// The cost that makes a server markedly worse than the rest.
+Duration Pool::poor_above() const {
   // A span is as good as the second best of its servers, so that one is the measure. But while
   // there is an anchor left to try, it may well be as good as the best.
   std::array costs{kFailed, kFailed};
@@ -83,7 +84,11 @@ void Pool::rank() {
   // Round trips to busy servers differ by their queues, which hosts must not chase.
   const bool busy = std::ranges::count_if(sources_, &Source::pace_us) > 1;
   const Duration noise = busy ? usual_trip() / 2 + kMarkedIfPaced : luck() / 2 + kMarked;
-  const Duration limit = costs[untried ? 0 : 1] + noise;
+  return costs[untried ? 0 : 1] + noise;
+}
+
+void Pool::rank() {
+  const Duration limit = poor_above();
   const auto regard = [&](const Source& source) {
     if (source.failed()) return Regard::failed;
     if (lacks_a_scope(source)) return Regard::lacks_a_scope;

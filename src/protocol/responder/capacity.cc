@@ -76,7 +76,7 @@ void Capacity::on_load(double rate, bool saturated, Duration over, Duration peri
   if (saturated) trial_ = {};
   trial_.length += over;
   trial_.requests += rate * over / 1s;
-  std::shift_right(moments_.begin(), moments_.end(), 1);
+  std::ranges::rotate(moments_, moments_.end() - 1);
   moments_.front() = {over, rate * over / 1s};
   if (capacity_ != kUnknown) capacity_ = std::max(capacity_, most_carried());
   if (trial_.length < 2 * period || trial_.answered + trial_.lost < kSample) return;
@@ -116,7 +116,8 @@ void Capacity::on_calm(const Quality& seen, Duration period) {
   calm_rate_ = trial_.rate();
   const Duration queue = seen.round_trip - unloaded_.round_trip;
   const double creep = capacity_ == kUnknown ? std::min(1.0 * trial_.length / kMemory, 0.5) : 0;
-  unloaded_.round_trip += scaled(queue, queue < -seen.round_trip ? 1 : queue < 0ns ? 0.25 : creep);
+  unloaded_.round_trip += scaled(queue, queue < 0ns ? 0.25 : creep);
+  if (queue < -seen.round_trip) unloaded_.round_trip = seen.round_trip;
   unloaded_.loss += (seen.loss - unloaded_.loss) * (seen.loss < unloaded_.loss ? 0.25 : creep);
   if (strikes_ < kStrikesToBeSure) {
     capacity_ *= std::exp2(1.0 * trial_.length / kHopefulDoubling);
