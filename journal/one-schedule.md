@@ -20,6 +20,7 @@ Simulated headlines in ms, one for each seed. A small server carries 12,500 requ
 | a LAN, 2,080 hosts a small server | 2.3 | 1.09, 1.19, 1.22 |
 | 60,000 hosts reboot: seconds until all are narrow | over 25 (2d9f6db) | 6.8 to 7.2 |
 | 3,000 cold hosts on slow servers, likewise | over 120 (2d9f6db) | 5.9 to 7.7 |
+| 100,000 hosts on 48 small servers; its limit is 4.3, and the miss is not traced | 7.3 (2d9f6db) | 4.95 |
 | 20,000 hosts with recorded delays; its limit is 3.0 | 3.39 | 3.05 |
 | cloud, a twentieth of its hosts | 2.74, 2.66 | 2.63, 2.65, with 5% more requests |
 | one-site, likewise | 0.153, 0.157 | 0.151, 0.147 |
