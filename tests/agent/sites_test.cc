@@ -387,7 +387,7 @@ TEST(Sites, AHostWithALongPollHurriesWhileAFloorIsOnTrial) {
   world.run(1500ms);
   const auto before = world.total(&AgentCounts::requests);
   world.run(1s);
-  EXPECT_GE(world.total(&AgentCounts::requests) - before, 4);
+  EXPECT_GE(world.total(&AgentCounts::requests) - before, 8);
 }
 
 TEST(Sites, ARestartedAgentWithNoSiteOfItsOwnHandsItsTimeBack) {
