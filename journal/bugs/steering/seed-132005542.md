@@ -9,4 +9,4 @@ hosts don't leave servers that are draining queues. One lost packet then takes a
 **The attempt, which was left out.** A host searches elsewhere despite a pace, once its site is too wide and its own span is past three quarters of the limit. That passes the seed, at 3.0 ms. But it is also what every host
 of a flooded site would do, and moving a flood to the next site is what the pace is there to prevent. It came too late to be tried under floods, and it cures only a refusal.
 
-**Test.** The case `seed-132005542`, which is expected to fail.
+**Test.** The case `seed-132005542`. Since [hosts have one schedule](../../one-schedule.md) it passes at 41 of 41 seeds, and now must. No change was aimed at it.

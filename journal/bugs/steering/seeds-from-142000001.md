@@ -17,3 +17,6 @@ Later runs, on later commits, added two calm stretches that are too wide. Both a
 | --- | --- |
 | 143007822 | In a site of two, one server runs 158 ppm slow for 0.3 s, and an anchor comes back with a corrupt disk. The other site's hosts are 3.2 ms wide for 8 s, where 0.13 would do. |
 | 145000152 | With no fault, hosts of a site without servers are 0.75 ms wide in the run's first seconds, where 0.73 is allowed. |
+
+142024026 and 145000152 stopped failing when servers got more paths and hosts one schedule, at 101 of 101 seeds each. Their cases now must pass, though no change was
+aimed at them, and their causes may remain. 142029646 and 143007822 still fail at 4 seeds of 24, and their files got such a seed.
