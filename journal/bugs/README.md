@@ -428,6 +428,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [One anchor's lost route cost a site of two its own scope](scopes/cut-off-anchor-costs-a-site-its-scope.md)
 - [Hosts took up to 38 s to join a new region](scopes/host-site-slow-to-join-region.md)
 - [Hosts never found their region among more than eight sites](scopes/region-beyond-eight-sites-never-found.md)
+- [At level 4, a scope began anew without allowing for its past](scopes/scopes-that-lose-their-past.md)
 - [A past lie kept a sound anchor from its pins](scopes/seed-64017589.md)
 - [One quick exchange made a site seem to lag](scopes/seed-64022164.md)
 - [A server reboots while the site that links it is away](scopes/seed-64079351.md)

@@ -37,6 +37,7 @@ class Registering : public testing::Test {
   // Whether the table changed.
   bool revise(const std::vector<ScopeReport>& reports = {}) {
     ScopeFacts facts{&roster, &frame, resumed_in};
+    facts.missed_scopes_ended = waited;
     for (const ScopeReport& report : reports) facts.reports[report.key] = report;
     const auto next = revised(table, facts, {epoch, ++sequence});
     table = next.value_or(table);
@@ -62,6 +63,7 @@ class Registering : public testing::Test {
   Epoch epoch = 10;
   Epoch resumed_in = 10;
   uint64_t sequence = 0;
+  bool waited = true;  // since the register came from disks
 };
 
 TEST_F(Registering, AnEvenSiteGetsAnOutsiderFromItsRegionAndOneThatOnlyVotesHasNoScope) {
@@ -127,6 +129,26 @@ TEST_F(Registering, DisksThatMayHaveMissedABirthGiveNoOtherInThatEra) {
   frame.era.id = 20;
   revise({report("a")});
   EXPECT_TRUE(entry("a").birth);
+}
+
+TEST_F(Registering, AbsenceProvesNothingForOneWaitAfterTheRegisterCameFromDisks) {
+  revise();
+  epoch = resumed_in = 20;
+  waited = false;
+  revise();
+  roster.members.push_back({"d2", "d"});
+  revise();
+  revise({report("d")});
+  EXPECT_FALSE(entry("d").birth);
+}
+
+TEST_F(Registering, NoScopeIsBornAfterARecoveryHasStruckItsVoters) {
+  revise();
+  set_members({"b1", "b2"});
+  revise();
+  give_up_voters(table, {id_of("a1"), id_of("a2"), id_of("a3")}, {epoch, ++sequence});
+  revise({report("r")});
+  EXPECT_FALSE(entry("r").birth);
 }
 
 TEST_F(Registering, NoFirstFrameIsFreeWhileTheClustersPinsOfAScopeMayBeRead) {

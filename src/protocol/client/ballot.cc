@@ -121,6 +121,7 @@ void Ballot::adopt(const HostReply& reply, const Directory& directory,
   directory_ = directory;
   directory_.servers = std::vector<ListedServer>{};
   scopes_ = directory.scopes(site_);
+  trust_.on_scopes(scopes_);
 }
 
 void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received,

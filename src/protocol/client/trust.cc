@@ -86,12 +86,18 @@ Verdict Trust::admit_cluster(const HostReply& reply) {
   return Verdict::used;
 }
 
+// A name that has been free may return in a lower era, as a new scope's.
+void Trust::on_scopes(const PerScope<ScopeId>& scopes) {
+  for (const Scope scope : {Scope::region, Scope::site}) {
+    if (std::exchange(ids_[scope], scopes[scope]) != scopes[scope]) eras_[scope] = {};
+  }
+}
+
 Verdict Trust::admit_scopes(HostReply& reply, Verdict verdict, const PerScope<ScopeId>& scopes) {
   if (verdict != Verdict::used && !reply.own_scopes) return verdict;
   bool counts = false;
   for (const Scope scope : {Scope::region, Scope::site}) {
     if (!reply.gives(scope) || reply.times[scope].id != scopes[scope]) continue;
-    if (std::exchange(ids_[scope], scopes[scope]) != scopes[scope]) eras_[scope] = {};
     const Era told = reply.era_of(scope);
     if (told.id > era(scope).id) enter(scope, told);
     if (told.id < era(scope).id) reply.times[scope] = {};

@@ -107,6 +107,8 @@ class Trust {
   // The same for a region and a site, once the reply's directory has said what `scopes` the host is
   // in. It takes out of the reply each answer that doesn't count.
   Verdict admit_scopes(HostReply& reply, Verdict verdict, const PerScope<ScopeId>& scopes);
+  // A directory puts the host in these. It forgets the era of any that it has left.
+  void on_scopes(const PerScope<ScopeId>& scopes);
   HostReply what_a_stray_may_say(const HostReply& reply, ServerId asked) const;
   Verdict admit_cluster(const HostReply& reply);
   void enter(Scope scope, const Era& era);

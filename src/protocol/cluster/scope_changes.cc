@@ -94,6 +94,7 @@ void give_up_voters(ScopeTable& table, const std::vector<ServerId>& down, Genera
     std::vector<ServerId> left = entry.electorate.old.all();
     if (std::erase_if(left, [&](ServerId voter) { return has(down, voter); }) == 0) continue;
     std::ranges::sort(left);
+    entry.floor_lost = true;
     entry.electorate.old = {std::move(left)};
     entry.electorate.generation = entry.electorate.old_since = next;
   }
