@@ -25,7 +25,8 @@ Reach::Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exc
       own_scopes_(std::move(own_scopes)),
       steered_(sites_.size()) {
   for (const Server& member : members_) layout_[member.id] = scopes_of(member.site, sites_);
-  link_sites();
+  linked_ = links(/*to_enough=*/false);
+  meshed_ = links(/*to_enough=*/true);
   std::vector<Group> groups;
   for (size_t i = 0; i < members_.size(); ++i) {
     const auto holds = [i](const Group& group) { return has(group.servers, i); };
@@ -58,23 +59,25 @@ bool Reach::talk(size_t a, size_t b) const {
          (a == b || exchanges_(members_[a].id, members_[b].id));
 }
 
-void Reach::link_sites() {
+std::vector<bool> Reach::links(bool to_enough) const {
   const size_t count = sites_.size();
-  std::vector<int> reaching(count * count);  // servers of one site that reach enough of the other
+  std::vector<int> reaching(count * count);  // servers of one site that reach the other
   for (size_t a = 0; a < members_.size(); ++a) {
     std::vector<int> reached(count);
     for (size_t b = 0; b < members_.size(); ++b) {
       const SiteIndex there = members_[b].site;
-      if (talk(a, b) && ++reached[there] == sites_[there].needed)
+      if (talk(a, b) && ++reached[there] == (to_enough ? sites_[there].needed : 1))
         ++reaching[members_[a].site * count + there];
     }
   }
+  std::vector<bool> found;
   for (size_t a = 0; a < count; ++a) {
     for (size_t b = 0; b < count; ++b) {
-      linked_.push_back(reaching[a * count + b] >= sites_[a].needed &&
-                        reaching[b * count + a] >= sites_[b].needed);
+      found.push_back(reaching[a * count + b] >= sites_[a].needed &&
+                      reaching[b * count + a] >= sites_[b].needed);
     }
   }
+  return found;
 }
 
 Reach::Group Reach::group_of(size_t first) const {

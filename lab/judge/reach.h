@@ -53,8 +53,10 @@ class Reach {
   std::vector<SiteIndex> sources(NodeId host, SiteIndex home, Scope scope, Scope voters) const;
   bool binds(NodeId host, SiteIndex home, Scope scope, Scope voters) const;
   bool share(SiteIndex a, SiteIndex b, Scope scope) const;
-  // Whether time can pass between the sites: enough servers of each reach enough of the other.
+  // Whether time can pass between the sites: enough servers of each reach the other.
   bool linked(SiteIndex a, SiteIndex b) const { return linked_[a * sites_.size() + b]; }
+  // Whether both can be narrow at once: enough servers of each reach enough of the other.
+  bool meshed(SiteIndex a, SiteIndex b) const { return meshed_[a * sites_.size() + b]; }
 
  private:
   struct Group {
@@ -63,7 +65,7 @@ class Reach {
   };
 
   bool talk(size_t a, size_t b) const;
-  void link_sites();
+  std::vector<bool> links(bool to_enough) const;
   Group group_of(size_t first) const;
   bool has_majority(const Group& group, SiteIndex site, Scope scope) const;
   // The votes of one list that a group can get.
@@ -86,7 +88,7 @@ class Reach {
   Exchanges exchanges_;
   std::optional<OwnScopes> own_scopes_;
   Layout layout_;
-  std::vector<bool> linked_;
+  std::vector<bool> linked_, meshed_;
   std::vector<PerScope<std::vector<NodeId>>> steered_;  // by site, and by the kind of voters
 };
 

@@ -45,14 +45,16 @@ NetworkLimit::Distance NetworkLimit::distance(NodeId host, Scope scope, Ground g
     return std::max(geography(diameter(*scenario_, calm_, sites, linked), has_priority_),
                     worst_ring(*scenario_, calm_, sites, linked) / 2);
   };
-  const auto linked = [&](SiteIndex a, SiteIndex b) { return reach.linked(a, b); };
+  const auto linked = [&](SiteIndex a, SiteIndex b) { return reach.meshed(a, b); };
   const std::vector<SiteIndex> steered = leeway_->steered(home, scope, ground);
   Duration present = shared(steered, linked);
+  const bool served_at_home = has(leeway_->sources(host, scope, ground), home);
+  const auto lost = [&](SiteIndex other) { return other != home && !linked(home, other); };
+  const ptrdiff_t lost_at_home = std::ranges::count_if(steered, lost);
   if (lost_links(steered, linked) > 1) {
     // A site that has lost several links pays for its detours alone. The others get no more than
     // they would if it were down.
-    present *= 2;
-    const bool served_at_home = has(leeway_->sources(host, scope, ground), home);
+    if (lost_at_home > 1 || !served_at_home) present *= 2;
     for (const SiteIndex faulty : steered) {
       std::vector<SiteIndex> rest = steered;
       std::erase(rest, faulty);
@@ -73,8 +75,16 @@ Duration NetworkLimit::derive(NodeId host, Scope scope, Ground ground) const {
   const auto [founded, present] = distance(host, scope, ground);
   const Settings& settings = scenario_->settings;
   const double drift = drift_bound_ppm(settings.oscillator_ppm, settings.slew_ppm) / 1e6;
-  return std::max(founded, present) + beyond_geography(*scenario_, home) +
-         detour(host, scope, ground) + scaled(kSilence, drift) + kLateness;
+  // A site that is meshed with no other may have to give way. Its hosts then ask the nearest.
+  std::vector<SiteIndex> others = leeway_->steered(home, scope, ground);
+  std::erase(others, home);
+  const auto meshed = [&](SiteIndex other) { return leeway_->reach(ground).meshed(home, other); };
+  Duration further = detour(host, scope, ground);
+  if (has(leeway_->sources(host, scope, ground), home) && !others.empty() &&
+      std::ranges::none_of(others, meshed))
+    further = std::ranges::min(mapped(others, [&](SiteIndex other) { return hop(home, other); }));
+  return std::max(founded, present) + beyond_geography(*scenario_, home) + further +
+         scaled(kSilence, drift) + kLateness;
 }
 
 Duration NetworkLimit::detour(NodeId host, Scope scope, Ground ground) const {

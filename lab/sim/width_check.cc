@@ -65,7 +65,7 @@ std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground gro
   if (leeway_->own_scopes() && leeway_->whole(home, read.scope) && !leeway_->pair_disputed())
     return std::nullopt;
   if (read.scope != Scope::cluster && !leeway_->own_scopes() &&
-      network_.has_grown(read.host, ground))
+      network_.has_grown(read.host, ground) && leeway_->half_broken())
     return KnownWidth::cut_off_scope;
   return leeway_->pair_disputed() ? std::optional(KnownWidth::liar_in_a_pair) : std::nullopt;
 }

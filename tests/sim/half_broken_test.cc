@@ -193,6 +193,18 @@ TEST(CutLink, LeavesOneSiteNarrowWhereThereIsNoDetour) {
   EXPECT_LT(outcome.after_the_heal_ms("ab"), kCalmMs);
 }
 
+// One site gives way, but every host still reaches two servers of the other.
+TEST(CutLink, BetweenTwoPairsLeavesEveryHostBound) {
+  const Outcome outcome = play_on(R"(expect = {leeway = true, network_limit = true}
+    site = [{name = 'a', servers = 2, hosts = 3}, {name = 'b', servers = 2, hosts = 3}]
+    link = [{between = ['a', 'b'], delay_ms = 1}])",
+                                  fault("do = 'sever', target = 'nodes:s1', peers = 'nodes:s3'"));
+  for (const SiteReport& site : outcome.report.sites) {
+    const Moment& late = site.series.at(kEnds - 1);
+    EXPECT_EQ(late.max, late.max_of_all) << site.name;
+  }
+}
+
 // Either of the two may be the one that gives way first.
 TEST(CutLink, InsideASiteCostsTheServerThatHostsCannotReach) {
   for (const char* keys : {"target = 'nodes:s2', peers = 'nodes:s3,h1'",

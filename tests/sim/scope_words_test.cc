@@ -20,7 +20,12 @@ TEST(ScopeWords, AHostThatSurvivedRefutesTheWordThatNoneDid) {
     scenario.faults[0].disk = disk;
     scenario.faults[1].word = Word::hosts_gone_walls_right;
     std::ostringstream trace;
-    simulate(scenario, {.trace = &trace});
+    const Report report = simulate(scenario, {.trace = &trace});
+    EXPECT_GT(report.reads_checked, 0U);
+    EXPECT_EQ(report.order_violations, 0U);
+    EXPECT_EQ(report.growth_violations, 0U);
+    EXPECT_EQ(report.overwide_reads, 0U);
+    EXPECT_EQ(report.epoch_violations, 0U);
     const char* refusal = disk == DiskFate::kept ? "hosts that kept it" : "has survived";
     EXPECT_TRUE(trace.str().find(refusal) != std::string::npos);
   }
