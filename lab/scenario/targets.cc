@@ -102,9 +102,10 @@ std::optional<Nodes> choose(const Target& target, const Situation& situation, St
       break;
   }
   const SiteIndex site = target.site.value_or(0);
-  const auto holder = target.kind == Kind::anchor         ? stage.anchor(site)
-                      : target.kind == Kind::site_steerer ? stage.site_steerer(site)
-                                                          : stage.steerer();
+  const auto holder = [&] {
+    if (target.kind == Kind::anchor) return stage.anchor(site);
+    return target.kind == Kind::site_steerer ? stage.site_steerer(site) : stage.steerer();
+  }();
   if (!holder || !situation.nodes[*holder].running()) return std::nullopt;
   if (target.kind == Kind::steerer_site)
     return whole_site(situation, situation.nodes[*holder].site);
