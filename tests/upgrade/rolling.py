@@ -18,7 +18,7 @@ REGION = "north"
 
 
 def give_a_history(nodes: Nodes) -> None:
-    """Leaves site c with one server. The floor of 1 µs is true even on loopback."""
+    """Leaves site c with one server. The floor of 0.1 µs is true: loopback takes 0.25."""
     stand_in_for_chronyd(nodes.folder / "servers/s1/server.toml")
     nodes.start(OLD, *nodes.servers, *nodes.hosts)
     nodes.await_health(OLD)
@@ -26,7 +26,7 @@ def give_a_history(nodes: Nodes) -> None:
         nodes.ask(OLD, "settings", "set", "--unmasked-site", "c")
         nodes.remove(OLD, "s6")
     nodes.ask(OLD, "settings", "set", "--poll-ms", "10", "--region", f"{REGION},a,b,c",
-              "--floor", "a,b,0.001", "--floor", "a,c,0.001", "--utc-references", "s1")
+              "--floor", "a,b,0.0001", "--floor", "a,c,0.0001", "--utc-references", "s1")
     for name, host in nodes.hosts.items():
         for option in ("--utc", f"--scope={REGION}", "--scope=site"):
             eventually(lambda: run(OLD, "now", option, "--page", host["page"]),
