@@ -75,6 +75,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [One wide host of three widens the cluster](handbacks/one-stale-host-widens-cluster.md)
 - [Outvoted hosts set the site's scope](handbacks/outvoted-hosts-set-the-site-scope.md)
 - [Recovery takes longer than 3 s at long periods](handbacks/reboots-between-long-frames.md)
+- [The new schedule brought two wrong answers back](handbacks/schedule-brings-back-few-near-hosts.md)
 - [The simulator called a wait needless that was not](handbacks/seed-64010265.md)
 - [A server forgot a time that it had only just got](handbacks/server-forgets-new-time.md)
 - [Copies of one running machine have one vote](handbacks/snapshot-clones-have-one-vote.md)
