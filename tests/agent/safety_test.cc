@@ -504,6 +504,21 @@ TEST(Safety, AHandbackCoversAStepOfTheWallClock) {
   }
 }
 
+// Its count of the hosts' votes, and its watch before an operator's word, would miss that host.
+TEST(Safety, AServerThatWantsTheHostsTimeIsAskedInEveryRound) {
+  for (size_t wanting = 0; wanting < 3; ++wanting) {
+    Site site(3, 1);
+    FakeServer& server = site.servers[wanting];
+    server.wants_handback = true;
+    site.run(2s);
+    for (int round = 0; round < 20; ++round) {
+      server.requests = 0;
+      site.run(Settings{}.host_poll * 5 / 4);
+      EXPECT_GT(server.requests, 0) << wanting << " in round " << round;
+    }
+  }
+}
+
 TEST(Safety, AWideAnswerDoesNotDisproveAStepOfTheWallClock) {
   Site site(3, 1);
   FakeHost& host = site.hosts[0];

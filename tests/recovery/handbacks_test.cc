@@ -31,7 +31,11 @@ class HandingBack : public testing::Test {
   void add(const Handback& handback) { handbacks.add(handback, kNow, {}, known.own_scopes); }
   void add_hosts(uint32_t count, Duration error = 0ns, const Era& era = kEra,
                  Duration half_width = 1ms) {
-    for (uint32_t n = 0; n < count; ++n) add(from_host(++last_ip, error, era, half_width));
+    for (uint32_t n = 0; n < count; ++n) {
+      Handback handback = from_host(++last_ip, error, era, half_width);
+      handback.site = hosts_site;
+      add(handback);
+    }
   }
   std::optional<Handbacks::Agreed> take(Duration after = 1s) {
     for (auto& scope : known.scopes.all) {
@@ -59,6 +63,7 @@ class HandingBack : public testing::Test {
   Handbacks::Known known{.site = kSite, .scopes = {{{{kClusterScope}, {kRegion}, {kSite}}}}};
   Handbacks::Backing backing;
   Handbacks handbacks;
+  SiteId hosts_site = 0;
   uint32_t last_ip = 100;
 };
 
@@ -136,9 +141,11 @@ TEST_F(HandingBack, FewerThanThreeThatAgreeGiveNothingHoweverLongTheyHaveWaited)
   for (const bool frames_lost : {false, true}) {
     backing.frames_lost = frames_lost;
     for (const uint32_t hosts : {1, 2}) {
+      handbacks = {};
       add_hosts(hosts);
       EXPECT_FALSE(take(1min));
     }
+    handbacks = {};
     add_hosts(2);
     add_hosts(1, 1h);
     EXPECT_FALSE(take(1min));
@@ -283,10 +290,10 @@ TEST_F(HandingBackAcrossSites, ASiteThatIsCutOffGoesByItsOwnHostsAndItsAnchorsCo
   EXPECT_TRUE(truth_wins(kEra, 1500ms));
 }
 
-TEST_F(HandingBackAcrossSites, AServerThatHasASpanDoesNotWait) {
+TEST_F(HandingBackAcrossSites, AServerThatHasASpanWaitsForNoOtherSite) {
   known.scopes.cluster().span = Span{kTrue, kTrue + 1s}.padded(100ms);
   add_site(kSite, 3);
-  EXPECT_TRUE(truth_wins(kEra, 400ms));
+  EXPECT_TRUE(truth_wins(kEra, 800ms));
 }
 
 TEST_F(HandingBackAcrossSites, OneKeyCannotCrowdOutOthersWithForgedSites) {
@@ -328,6 +335,7 @@ TEST_F(HandingBack, ThreeHostsOfTheSiteMayNarrowWhatFarOnesSayButNotOverruleThem
   add_near(3, 0ns);
   EXPECT_TRUE(truth_wins());
   for (const auto& [count, error] : {std::pair{2, 10ms}, std::pair{3, 500ms}}) {
+    handbacks = {};
     add_near(count, error);
     EXPECT_GE(take().value().estimates.cluster().value().span.half_width(), 20ms);
   }
@@ -388,6 +396,7 @@ TEST_F(HandingBack, AnUnknownEraIsTakenOnlyIfFramesMayBeLost) {
   add_hosts(15, 0ns, kLaterEra);
   EXPECT_TRUE(truth_wins(kLaterEra));
   frame = {};
+  handbacks = {};
   add_hosts(15);
   EXPECT_TRUE(truth_wins());
 }
@@ -421,6 +430,7 @@ TEST_F(HandingBack, ASpanLongAfterTheLastFrameMustBeWide) {
 }
 
 TEST_F(HandingBack, HostsNeitherOverruleServersNorNarrowASitePastItsOwnWidth) {
+  hosts_site = kSite;
   known.scopes.cluster().span = Span{kTrue, kTrue}.padded(8ms);
   backing.frames_lost = true;
   add_hosts(60, 20ms);
@@ -457,6 +467,7 @@ TEST_F(HandingBack, ARecentSpanNeitherEndsTheCreditOfMostNorLendsThemAnEdge) {
 }
 
 TEST_F(HandingBack, HostsMayBearOutASpanThatIsNarrowerThanItsPins) {
+  hosts_site = kSite;
   known.scopes.cluster().span = Span{kTrue, kTrue}.padded(200us);
   add_hosts(60);
   EXPECT_TRUE(truth_wins(kEra, 0s));
@@ -465,11 +476,12 @@ TEST_F(HandingBack, HostsMayBearOutASpanThatIsNarrowerThanItsPins) {
 // Each wrong span still touches the sound one, so all three seem to agree.
 TEST_F(HandingBack, TwoWrongHostsOfThreeSetNoEdge) {
   for (const Duration error : {1800us, -1800us}) {
+    handbacks = {};
     add_hosts(2, error);
     add_hosts(1);
-    const Span span = take(400ms).value().estimates.cluster().value().span;
-    EXPECT_LE(span.earliest, kTrue + 400ms);
-    EXPECT_GE(span.latest, kTrue + 400ms);
+    const Span span = take(800ms).value().estimates.cluster().value().span;
+    EXPECT_LE(span.earliest, kTrue + 800ms);
+    EXPECT_GE(span.latest, kTrue + 800ms);
   }
 }
 
@@ -554,12 +566,54 @@ TEST_F(HandingBackScopes, NorThreeWhoseSpansOverlapTheirs) {
 
 TEST_F(HandingBackScopes, TheyDoIfTheyAreMostOfAllOrOverTwoThirdsOfTheSite) {
   for (const auto& [sound, far] : {std::pair{4U, 0U}, {7U, 20U}}) {
+    handbacks = {};
     add_in(Scope::site, kSite, sound);
     add_in(Scope::site, kSite, 3, 5ms);
     add_hosts(far);
     EXPECT_EQ(take().value().estimates[Scope::site].value().span,
               aged(Span{kTrue, kTrue}.padded(50us), 1s, 1s, kEra.rates()));
   }
+}
+
+// Four of the site's seven hosts lost 5 ms, which the far ones are too wide to show.
+class HandingBackAfterAFreeze : public HandingBack {
+ protected:
+  void add_near(uint32_t first, uint32_t last, ClusterTime basis = kTrue - 1s) {
+    for (uint32_t ip = first; ip <= last; ++ip) {
+      Handback handback = from_host(ip, ip <= 4 ? -5ms : 0ms);
+      handback.site = kSite;
+      handback.times.cluster().basis = basis;
+      handback.times[Scope::site] = handback.times.cluster();
+      handback.times[Scope::site].id = kSite;
+      add(handback);
+    }
+  }
+  bool holds_the_truth(Duration after = 1s) {
+    return take(after).value().estimates[Scope::site].value().span.latest >= kTrue + after;
+  }
+};
+
+TEST_F(HandingBackAfterAFreeze, TheCountWaitsForHostsThatHadBackedOff) {
+  add_near(1, 4);
+  add_hosts(60, 0ms, kEra, 40ms);
+  EXPECT_FALSE(take(kLongestRetry));
+  add_near(5, 7);
+  EXPECT_TRUE(holds_the_truth(800ms));
+}
+
+TEST_F(HandingBackAfterAFreeze, SoundHostsThatMissOneCountStillDissent) {
+  for (const uint32_t asking : {7, 4}) {
+    add_near(1, asking);
+    add_hosts(7, 0ms, kEra, 40ms);
+    EXPECT_TRUE(holds_the_truth()) << asking;
+  }
+}
+
+TEST_F(HandingBackAfterAFreeze, SoDoThoseThatHaveHadANewFrame) {
+  add_near(1, 4);
+  add_near(5, 7, kTrue + 2s);
+  add_hosts(7, 0ms, kEra, 40ms);
+  EXPECT_TRUE(holds_the_truth());
 }
 
 TEST_F(HandingBack, ExactlyHalfThatAreWrongSetNoEdge) {

@@ -68,7 +68,7 @@ TEST_F(Searching, ADisputeThatOnlyTheSitesScopeShowsIsSettledThere) {
                 .received = {7, now},
                 .echo_replied = Instant{7, now}},
                state, {7, now});
-    now += 500ms;
+    now += 800ms;
     Peers::Peer& rival =
         state.peers.add(2, state.site, {9, {now, now}, {now, now}}, 0ns, state.rates);
     rival.times.cluster() = {now, around(20ms)};

@@ -1,6 +1,7 @@
 # The new schedule brought two wrong answers back
 
-**Open.** Both cases passed before 6fb63d44, and are now listed as sometimes wrong. Their limits are unchanged.
+**Fixed.** Both cases passed before 6fb63d44. At 203686de they were listed as sometimes wrong, so that CI could pass. That was a mistake, and it didn't even work:
+the same cause then failed a third case, `outvoted_hosts_set_the_site_scope`, by 34 ms.
 
 ## Four frozen hosts of fourteen set a site's time
 
@@ -18,12 +19,27 @@
 | recent spans still dissent, and nothing else | 10 of 10 |
 | that, and hosts ask every server | 1 of 10 |
 | that, and unpaced hosts ask the anchors | 6 of 16 |
-| that, and unpaced hosts ask their first three: [the patch](schedule-brings-back-few-near-hosts.patch) | 5 of 16 |
+| that, and unpaced hosts ask their first three | 5 of 16 |
 
 None closes it. The last two also fail the scenario `harrowgate-while-time-leans`, and the others with that dissent weren't tried on it, so none was taken. The missing rule is that a vote
-must not depend on whom hosts choose to ask, or when. The simulator has no test that shows this.
+must not depend on whom hosts choose to ask, or when. All those trials changed only the hosts, and left the server's lottery in place:
+a server counts a dozen times in 5 s, each time among whoever asked in 0.4 s, and keeps the best edge of all. One count without one sound host was enough.
+
+What closed it:
+
+- A group of hosts that fills no sample stays in every later count. A vote is replaced only by the same host's next.
+- The first count waits until each host has had a round, unless its own site's sample is full. That is a host's longest retry and one poll, 0.8 s. The 0.4 s before
+  was shorter than the retry in 0.4.0 too, which drew about two thirds of a small site. A full sample of far hosts no longer ends the wait for the near ones.
+- Taking recent spans for any time may only widen the result.
+- While a server wants the hosts' time, they ask all three of theirs in each round. Hosts whose site has no servers now echo a rebooted server at once, as the others did.
+  They came a round late, so the near ones could decide alone. That is the likely cause of the third case, which was not traced.
+
+The cost is 0.4 s more until servers that all rebooted have their time, in a lone site with under 60 hosts. The four were not measured apart on real processes; each of the first three has a unit test that fails without it.
 
 ## `recover` overlooked a host that got new frames
 
 `recover_after_shorter_takeover` failed once: a false `recover` was taken, although a host reached all three servers. It then passed 8 runs of 8, with an agent
-that had one of the trials above. The cause was not traced. A guess is that the host asked the cut-off server too seldom.
+that had one of the trials above, and was taken for rare. Thirty copies side by side showed 12 failures.
+
+A host that may yet find frames elsewhere promises to say so within two of its rounds, 1.2 s, and the watch waits that long. A host that kept to a pair of servers came back
+just after that. Now no server that wants the hosts' time is passed over, and 30 of 30 pass.

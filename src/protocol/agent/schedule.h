@@ -52,9 +52,6 @@ struct Conditions {
 
 class Schedule {
  public:
-  // The longest gap after a round without time, for a host with a span, or else its period.
-  static constexpr Duration kLongestRetry = 600ms;
-
   // The first round is due at once.
   explicit Schedule(LocalTime now) : began_(now), served_(now), next_(now), paid_until_(now - 1h) {}
 

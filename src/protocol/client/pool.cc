@@ -228,6 +228,11 @@ Source* Pool::next_of_a_pair(LocalTime now) {
   return chosen;
 }
 
+Source* Pool::unasked_favourite() {
+  Source* source = next(/*if_failed=*/false);
+  return source != nullptr && source < sources_.data() + favourites_ ? source : nullptr;
+}
+
 Source* Pool::unanswered() {
   const auto found = std::ranges::find_if(sources_, [](const Source& source) {
     return source.visited && source.pending && source.verdict == Verdict::used;

@@ -9,5 +9,8 @@ namespace sc {
 inline constexpr Duration kLongestSilence = 2500ms;
 // Nor longer than this after a round that had no reply, if those before it had.
 inline constexpr Duration kLongestFirstRetry = 400ms;
+// The longest gap after a round without time, for a host with a span, or else its period. A count
+// of the hosts' votes rests on this.
+inline constexpr Duration kLongestRetry = 600ms;
 
 }  // namespace sc
