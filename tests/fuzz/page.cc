@@ -31,6 +31,10 @@ Bytes drawn_page(FuzzedDataProvider& input) {
   if (input.remaining_bytes() > 0) page.second.scopes.store(drawn_record<ScopesRecord>(input));
   if (input.remaining_bytes() > 0) page.second.utc.store(drawn_record<UtcRecord>(input));
   if (input.remaining_bytes() > 0) page.second.doubts.store(drawn_record<DoubtsRecord>(input));
+  auto further = drawn_record<CourseRecord>(input);
+  further.slot_checksum = slot.checksum;
+  further.checksum = checksum_of(further);
+  page.second.courses.cluster().store(1, further);
   const auto* bytes = reinterpret_cast<const uint8_t*>(&page);
   return {bytes, bytes + sizeof page};
 }
@@ -53,7 +57,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       now.counter = LocalTime{counter};
       now.witness = witness;
     }
-    const SlotRead read = read_slot(page->slot, now, kLargestDuration, page->slots.cluster().held);
+    const SlotRead read = read_slot(page->slot, now, kLargestDuration, page->slots.cluster().held,
+                                    page->slots.cluster().course);
     check(read.refusal != Refusal::none || read.span.half_width() <= page->slot.era.refuse,
           "no read is wider than the limit");
   }

@@ -287,6 +287,28 @@ TEST_F(Page, TheFirstPartStaysAsFormat1HasIt) {
   EXPECT_EQ(kReadMargin, 10us);
 }
 
+TEST_F(Page, ReadsFollowOnlyTheSlotsOwnCourseAndOnlyIfItIsIntact) {
+  Host host(page);
+  DelayedSlot slot{host.sync(0ns, 0ns, {1, kLargestPpm, kLargestPpm, 1h})};
+  slot.held = Undelayed(slot.slot.estimate.span.padded(1s), kEra.rates());
+  slot.course = {.earliest_lasts = 40'000'000, .latest_lasts = 40'000'000};
+  host.page().publish(host.scopes, {{slot}});
+  std::this_thread::sleep_for(40ms);
+  // The course spares 1.2 ms, at a drift of 3%.
+  const auto follows = [&] {
+    const auto read = spanclk::Clock(page).now();
+    const Duration age = read.earliest.time_since_epoch() + read.half_width() -
+                         slot.slot.estimate.span.center().time_since_epoch();
+    return read.half_width() < age * 3 / 100 - 600us;
+  };
+  EXPECT_TRUE(follows());
+  constexpr size_t kAt = offsetof(PageLayout, second.courses);
+  overwrite(page, kAt, "x");
+  EXPECT_EQ(settled_read(spanclk::Clock(page)), SPANCLOCK_ERR_BAD_PAGE);
+  overwrite(page, kAt + offsetof(CourseRecord, slot_checksum), "another");
+  EXPECT_FALSE(follows());
+}
+
 TEST_F(Page, NoDamagedByteGivesAWrongSpan) {
   Host(page).sync();
   const std::string sound = must(read_file(page));

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "platform/os/udp.h"
+#include "protocol/sync/follow_up.h"
 #include "rig/load.h"
 #include "running_cluster.h"
 
@@ -32,6 +33,30 @@ TEST_F(Serving, ASuccessorSteersOnceTheSteererIsKilled) {
   EXPECT_THAT(events, HasSubstr(R"("kind":"elected")"));
   EXPECT_THAT(events, HasSubstr(R"("kind":"frame_proposed")"));
   EXPECT_THAT(rig->log(second), HasSubstr("steering in epoch"));
+}
+
+// The server's counter is this process's too.
+TEST_F(Serving, AFollowUpPutsAReplyLaterButNeverPastItsArrival) {
+  bring_up({.servers = 1, .software_clocks = false});
+  const HostKeys keys = load_host_keys(rig->layout().host_keys(Rig::kSite)).value();
+  UdpSocket socket = must(UdpSocket::open(kAnyAddress, {.stamps = true}));
+  Clock clock = must(Clock::open({}, std::nullopt));
+  ReceiveBuffer buffer(8);
+  int followed = 0;
+  EXPECT_TRUE(eventually([&] {
+    socket.send(rig->member(0).address, seal_request({.wants_follow_up = true}, keys));
+    clock.read();
+    std::this_thread::sleep_for(2ms);
+    const auto packets = socket.receive(buffer);
+    clock.read();
+    if (packets.size() < 2 || !packets[0].stamp || !is_follow_up(packets[1].bytes)) return false;
+    const auto plain = open_reply(packets[0].bytes, keys);
+    const auto moved = open_reply(packets[0].bytes, keys, {&packets[1].bytes, 1});
+    if (!plain || !moved) return false;
+    EXPECT_LE(moved->replied.ticks, clock.received(*packets[0].stamp));
+    followed += moved->replied.ticks > plain->replied.ticks ? 1 : 0;
+    return followed == 20;
+  }));
 }
 
 TEST_F(Serving, OverIpv6) {

@@ -28,6 +28,21 @@ struct World {
     }
   }
   ClusterTime delayed(int step) const { return time[step - kStepsOfDelay] + kDelay; }
+  // It touches the time on both sides, and is then widened by as much as `news` is wide.
+  Trail trail(int step, const Span& news) const {
+    const ClusterTime first = time[step - kStepsOfDelay];
+    Duration below{};
+    Duration above{};
+    for (int n = 0; n <= kStepsOfDelay; ++n) {
+      const Duration off =
+          time[step - kStepsOfDelay + n] - first - (time[step] - first) * n / kStepsOfDelay;
+      below = std::max(below, 1ns - off);
+      above = std::max(above, off);
+    }
+    const Span last{news.earliest - below, news.latest + above};
+    const Duration rise = time[step] - first;
+    return {counter[step], {last.earliest - rise, last.latest - rise}, last};
+  }
 };
 
 // As an agent does when it doubts its counter: as much of `news` as is no wider than `own`.
@@ -37,13 +52,14 @@ Span slid(const Span& own, const Span& news) {
   return intersect(news, {both.latest - width, both.earliest + width});
 }
 
-DelayedSlot next_slot(const Estimate& estimate, const DelayedSlot& last) {
-  return DelayedSlot::of({Baseline{1}, kEra, estimate}, last);
+DelayedSlot next_slot(const Estimate& estimate, const DelayedSlot& last,
+                      const std::optional<Trail>& trail = {}) {
+  return DelayedSlot::of({Baseline{1}, kEra, estimate}, last, trail);
 }
 
 TEST(Delay, ReadsHoldDelayedTimeAndNeverLeapHoweverLateASlotComes) {
   const Rates rates = kEra.rates();
-  for (uint64_t seed = 0; seed < 60; ++seed) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
     Random random(seed);
     const World world(random);
     const uint64_t longest_poll = std::array{5, 100, 400}.at(seed % 3);
@@ -55,16 +71,24 @@ TEST(Delay, ReadsHoldDelayedTimeAndNeverLeapHoweverLateASlotComes) {
       const LocalTime now = world.counter[step];
       Span span{world.time[step] - Duration{random.below(jitter)},
                 world.time[step] + Duration{random.below(jitter)}};
+      std::optional<Trail> trail;
+      if (seed >= 60 && random.below(4) != 0) trail = world.trail(step, span);
       const bool slides = random.below(4) == 0;
       if (held)
         span = slides ? slid(held->at(now, rates), span) : intersect(held->at(now, rates), span);
       held = Estimate{now, span};
-      const DelayedSlot last = std::exchange(slot, next_slot(*held, slot));
+      const DelayedSlot last = std::exchange(slot, next_slot(*held, slot, trail));
       ASSERT_EQ(slot.undelayed().estimate, held);
       for (int later = step; later < step + 500; later += 7) {
         const Span read = slot.at(world.counter[later]);
         ASSERT_LE(read.earliest, world.delayed(later)) << seed;
         ASSERT_GE(read.latest, world.delayed(later)) << seed;
+        DelayedSlot by_old_library = slot;
+        by_old_library.course = {};
+        ASSERT_EQ(intersect(by_old_library.at(world.counter[later]).padded(10ns), read), read)
+            << seed;
+        ASSERT_LE(slot.at(world.counter[later] + 1ms).half_width(), read.half_width() + 360ns)
+            << seed;
         if (!last.held) continue;
         ASSERT_LE(read.half_width(), last.at(world.counter[later]).half_width() + 200ns) << seed;
       }
@@ -93,6 +117,18 @@ TEST(Delay, HalvesTheDriftOfTheDefaultPollAndNeverCostsMoreThanThat) {
   }
 }
 
+TEST(Delay, WithATrailOnlyTheCountersOwnDriftIsLeftUntilItEnds) {
+  DelayedSlot slot;
+  for (LocalTime now; now < LocalTime{1s}; now += 200ms) {
+    const ClusterTime time{now.time_since_epoch()};
+    slot = next_slot({now, {time, time}}, slot,
+                     Trail{now, {time - kDelay, time - kDelay}, {time, time}});
+    for (Duration age{}; age <= kDelay; age += 1ms)
+      ASSERT_LE(slot.at(now + age).half_width(), 14'100ns);
+    EXPECT_LE(slot.at(now + 200ms).half_width(), 35'100ns);
+  }
+}
+
 TEST(Delay, AnEdgeThatTheAgentLetsGiveWayGivesWayForReaders) {
   const Rates rates = kEra.rates();
   for (const Duration poll : {20ms, 200ms}) {
@@ -108,7 +144,8 @@ TEST(Delay, AnEdgeThatTheAgentLetsGiveWayGivesWayForReaders) {
 }
 
 TEST(Delay, NoReadOutlastsTheAgentsOwnSpan) {
-  const DelayedSlot slot = next_slot({}, {});
+  const DelayedSlot slot =
+      next_slot({}, {}, Trail{.first = {ClusterTime{-kDelay}, ClusterTime{-kDelay}}});
   int answers = 0;
   for (Duration age = 713s; age < 715s; age += 1ms) {
     const RawReading now{LocalTime{age}, static_cast<uint64_t>(age.count())};

@@ -1,5 +1,6 @@
 #include "common/time/slot.h"
 
+#include <array>
 #include <utility>
 
 namespace sc {
@@ -24,6 +25,36 @@ std::optional<Span> aged_to(const Slot& next, const DelayedSlot& last) {
   return SlotSpans(last.estimate, next.per_tick, {}, since, since).own;
 }
 
+// The lower edge or the upper one.
+struct Side {
+  int inward = 0;
+  ClusterTime Span::* edge = nullptr;
+  Duration Undelayed::* age = nullptr;
+  Scale RateRange::* rate = nullptr;
+  int32_t Course::* lasts = nullptr;
+
+  bool better(const Span& a, const Span& b) const { return inward * (a.*edge - b.*edge) > 0ns; }
+  void follow(const SpanOnCourse& from, DelayedSlot& slot) const {
+    slot.slot.estimate.span.*edge = from.span.*edge;
+    slot.course.per_tick.*rate = from.course.per_tick.*rate;
+    slot.course.*lasts = from.course.*lasts;
+  }
+};
+constexpr std::array kSides{
+    Side{1, &Span::earliest, &Undelayed::earliest_age, &RateRange::slow, &Course::earliest_lasts},
+    Side{-1, &Span::latest, &Undelayed::latest_age, &RateRange::fast, &Course::latest_lasts}};
+
+// Delayed time by a trail, from the slot's instant on. Nothing unless it fits what is `offered`.
+std::optional<SpanOnCourse> course_of(const std::optional<Trail>& trail, const Slot& slot,
+                                      const Span& offered, const Rates& rates) {
+  if (!trail) return std::nullopt;
+  const Duration since = slot.estimate.as_of - trail->as_of;
+  if (since < 0ns || since > kDelay) return std::nullopt;
+  const SpanOnCourse goes = trail->delayed(slot.era, rates).after(since, rates);
+  if (intersect(goes.span, offered).crossed()) return std::nullopt;
+  return goes;
+}
+
 }  // namespace
 
 bool reasonable(const Span& span) {
@@ -39,6 +70,10 @@ bool reasonable(const Undelayed& held) {
          usable(held.real_per_tick) && usable(held.cluster_per_real);
 }
 
+bool reasonable(const Course& course) {
+  return std::min(course.earliest_lasts, course.latest_lasts) >= 0 && usable(course.per_tick);
+}
+
 bool Slot::valid() const {
   const LocalTime as_of = estimate.as_of;
   return baseline.valid() && era.valid() && era.refuse <= kLargestDuration &&
@@ -46,7 +81,8 @@ bool Slot::valid() const {
          reasonable(estimate.span) && usable(per_tick);
 }
 
-DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last) {
+DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last,
+                            const std::optional<Trail>& trail) {
   // By then every edge is spent, and all spans widen alike.
   constexpr Duration kLater = 2 * kDelay;
 
@@ -57,15 +93,21 @@ DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last) {
   const Span offered = news.delayed(0ns, 0ns);
   DelayedSlot next{undelayed, news, estimate};
   next.slot.estimate.span = offered;
+  const auto goes = course_of(trail, undelayed, offered, rates);
+  DelayedSlot fresh = next;
+  for (const Side& side : kSides) {
+    if (goes && side.better(goes->span, offered)) side.follow(*goes, fresh);
+  }
   const auto was_held = aged_to(undelayed, last);
-  if (!was_held || estimate.half_width() > was_held->half_width() + kRounding) return next;
+  if (!was_held || estimate.half_width() > was_held->half_width() + kRounding) return fresh;
   const Span was_read = last.at(now);
-  if (intersect(was_read, offered).crossed()) return next;
+  if (intersect(was_read, fresh.slot.estimate.span).crossed()) return fresh;
 
   const Duration since = now - last.slot.estimate.as_of;
   Undelayed old = *last.held;
   old.earliest_age += since;
   old.latest_age += since;
+  const SpanOnCourse went = SpanOnCourse{last.slot.estimate.span, last.course}.after(since, rates);
   const Span both = intersect(was_read, offered);
   const Span later = news.delayed(kLater, kLater);
   const Span was_later = last.at(now + kLater);
@@ -83,30 +125,40 @@ DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last) {
       // The news is too little to pay for that, until the last slot has stopped narrowing.
       span = was_read;
       next.held = old;
+      for (const Side& side : kSides) {
+        if (went.course.*side.lasts > 0) side.follow(went, next);
+      }
     }
     return next;
   }
 
-  // An edge that is still narrowing stays, unless the new one is better from the start.
   span = both;
   const Span kept = old.delayed(0ns, 0ns);
-  if (!old.spent(old.earliest_age) && kept.earliest > offered.earliest) {
-    next.held->edges.earliest = old.edges.earliest;
-    next.held->earliest_age = old.earliest_age;
-  }
-  if (!old.spent(old.latest_age) && kept.latest < offered.latest) {
-    next.held->edges.latest = old.edges.latest;
-    next.held->latest_age = old.latest_age;
+  for (const Side& side : kSides) {
+    // An edge stays on its course, unless the new one is as good from now to the end of that.
+    const Duration left{went.course.*side.lasts};
+    const bool turns = goes && !side.better(both, goes->span) &&
+                       (left == 0ns || !side.better(went.at(left, rates), goes->at(left, rates)));
+    const bool stays = !turns && left > 0ns;
+    if (turns) side.follow(*goes, next);
+    if (stays) side.follow(went, next);
+    // So does one that is still narrowing, unless the new one is better from the start. A span that
+    // stays on its course can't take over from one that is spent.
+    if ((stays || !old.spent(old.*side.age)) && side.better(kept, offered)) {
+      next.held->edges.*side.edge = old.edges.*side.edge;
+      (*next.held).*side.age = old.*side.age;
+    }
   }
   return next;
 }
 
-void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised) {
+void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised,
+                        const std::optional<Trail>& trail) {
   if (const Duration more = raised - std::exchange(raised_, raised); more > 0ns && slot_.held) {
     for (Span* span : {&slot_.slot.estimate.span, &slot_.estimate, &slot_.held->edges})
       span->latest += more;
   }
-  slot_ = DelayedSlot::of(undelayed, doubted ? DelayedSlot{} : slot_);
+  slot_ = DelayedSlot::of(undelayed, doubted ? DelayedSlot{} : slot_, trail);
 }
 
 Slot DelayedSlot::undelayed() const {
@@ -117,7 +169,7 @@ Slot DelayedSlot::undelayed() const {
 
 Span DelayedSlot::at(LocalTime counter) const {
   const Duration since = counter - slot.estimate.as_of;
-  return SlotSpans(slot.estimate.span, slot.per_tick, held, since, since).both();
+  return SlotSpans(slot.estimate.span, slot.per_tick, held, since, since, course).both();
 }
 
 }  // namespace sc

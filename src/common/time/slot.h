@@ -8,6 +8,7 @@
 #include "common/time/delay.h"
 #include "common/time/oscillator.h"
 #include "common/time/span.h"
+#include "common/time/trail.h"
 
 namespace sc {
 
@@ -24,6 +25,7 @@ struct DoubtfulWindow {
 // Whether its numbers are small enough for `read_slot`.
 bool reasonable(const Span& span);
 bool reasonable(const Undelayed& held);
+bool reasonable(const Course& course);
 
 struct Slot {
   Baseline baseline;
@@ -47,17 +49,19 @@ struct Slot {
 };
 
 // What applications read. Two spans of delayed time hold, and a read is their intersection. The
-// slot's own only ever widens, and carries on from the last slot. The other comes from recent edges
-// of the agent's, and first narrows.
+// slot's own carries on from the last slot, or follows the servers' trail. The other comes from
+// recent edges of the agent's, and first narrows.
 struct DelayedSlot {
   Slot slot;
   std::optional<Undelayed> held;  // absent: the slot's span alone
   Span estimate;                  // the agent's own, of T, as of the slot's
+  Course course;                  // of the slot's span, which holds without it too
 
   // From a slot with the agent's estimate. `last` is the one before in the same scope, unless the
   // agent has since found its own clocks wrong. At no later instant is the result wider than
   // `last`, unless the estimate is; so no width jumps, however late the slot is published.
-  static DelayedSlot of(const Slot& undelayed, const DelayedSlot& last);
+  static DelayedSlot of(const Slot& undelayed, const DelayedSlot& last,
+                        const std::optional<Trail>& trail = {});
   // The other way.
   Slot undelayed() const;
   Span at(LocalTime counter) const;  // without kReadMargin
@@ -72,7 +76,8 @@ class SlotChain {
   // `doubted`: the agent has found its own clocks in doubt since the last one.
   // `raised`: the sum of what it has added to the upper edge for steps of the wall clock. Readers
   // were adding the last of that themselves, so their own edges move with it.
-  void advance(const Slot& undelayed, bool doubted, Duration raised = 0ns);
+  void advance(const Slot& undelayed, bool doubted, Duration raised = 0ns,
+               const std::optional<Trail>& trail = {});
   const DelayedSlot& slot() const { return slot_; }
 
  private:
@@ -100,9 +105,8 @@ struct SlotSpans {
   Duration gain{};  // see `within_limit`
 
   SlotSpans(const Span& estimate, const RateRange& per_tick, const std::optional<Undelayed>& held,
-            Duration least, Duration most)
-      : own{estimate.earliest + per_tick.least(least), estimate.latest + per_tick.most(most)},
-        other(own) {
+            Duration least, Duration most, const Course& course = {})
+      : own(course.moved(estimate, least, most, per_tick)), other(own) {
     if (!held || least < -kLongestElapsed || most > kLongestElapsed) return;
     other = held->delayed(least, most);
     gain = held->gain();
@@ -123,7 +127,7 @@ inline SlotRead within_limit(const Span& without_margin, Duration limit) {
 // The span at `now`. `limit` can lower the era's refusal limit, but not raise it.
 inline SlotRead read_slot(const Slot& slot, const RawReading& now,
                           Duration limit = kLargestDuration,
-                          const std::optional<Undelayed>& held = {}) {
+                          const std::optional<Undelayed>& held = {}, const Course& course = {}) {
   if (slot.era.id == 0 || now.markers.boot != slot.baseline.reading.markers.boot)
     return {Refusal::not_synced, {}};
   if (slot.baseline.broken(now)) return {Refusal::clock_break, {}};
@@ -134,7 +138,7 @@ inline SlotRead read_slot(const Slot& slot, const RawReading& now,
   // The baseline may be a second older than the span, so `broken` misses most steps back.
   if (elapsed + gap.most() < -kReadMargin) return {Refusal::clock_break, {}};
   const SlotSpans spans(slot.estimate.span, slot.per_tick, held, elapsed + gap.least(),
-                        elapsed + gap.most());
+                        elapsed + gap.most(), course);
   return within_limit(spans.both(), std::min(limit, slot.era.refuse - spans.gain));
 }
 

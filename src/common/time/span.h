@@ -33,6 +33,10 @@ inline Span intersect(const Span& a, const Span& b) {
   return {std::max(a.earliest, b.earliest), std::min(a.latest, b.latest)};
 }
 
+inline Span hull(const Span& a, const Span& b) {
+  return {std::min(a.earliest, b.earliest), std::max(a.latest, b.latest)};
+}
+
 // `span`, after a counter advanced by a signed amount between `least` and `most`.
 inline Span aged(const Span& span, Duration least, Duration most, const Rates& rates) {
   return {span.earliest + rates.cluster_per_tick.least(least),

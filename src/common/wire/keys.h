@@ -67,7 +67,8 @@ enum class Channel : uint8_t {
   admin_reply,
   fleet_request,
   fleet_reply,
-  leased_reply  // to a host; see sync/leased.h
+  leased_reply,  // to a host; see sync/leased.h
+  follow_up      // likewise; see sync/follow_up.h
 };
 
 // Releases that only add later fields and messages keep it.

@@ -171,7 +171,8 @@ std::optional<SlotSpans> Reader::spans_at(LocalTime counter, const Attachment& a
   if (slot.baseline.reading.markers.vm != attachment.source.vm_marker()) return std::nullopt;
   const Duration elapsed = counter - slot.estimate.as_of;
   if (elapsed <= 0ns || elapsed > kLongestElapsed) return std::nullopt;
-  return SlotSpans(slot.estimate.span, slot.per_tick, copy.more.held, elapsed, elapsed);
+  return SlotSpans(slot.estimate.span, slot.per_tick, copy.more.held, elapsed, elapsed,
+                   copy.course());
 }
 
 [[gnu::flatten]] bool Reader::span_at(LocalTime counter, const Attachment& attachment,
@@ -281,7 +282,7 @@ std::optional<Reader::Checked> Reader::read_record(ClockMemory::Version memory,
   const auto [broken, lost, settled] = *findings;
   if (broken) return Checked{{Refusal::clock_break, {}}, now};
   const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
-  const SlotRead result = read_slot(slot, now, limit, loaded.more.held);
+  const SlotRead result = read_slot(slot, now, limit, loaded.more.held, loaded.course());
   return Checked{lost > 0ns ? cover_step(result, slot, now, lost, limit) : result, now, settled};
 }
 

@@ -19,10 +19,12 @@ uint64_t ScopesRecord::key(Scope scope) const {
 }
 
 bool intact(const SlotCopy& copy) {
-  const auto& [record, more] = copy;
+  const auto& [record, more, further] = copy;
   return record.checksum == checksum_of(record) && record.slot.valid() &&
          more.checksum == checksum_of(more) && more.slot_checksum == record.checksum &&
-         reasonable(more.held) && reasonable(more.estimate);
+         reasonable(more.held) && reasonable(more.estimate) &&
+         (!copy.has_course() ||
+          (further.checksum == checksum_of(further) && reasonable(further.course)));
 }
 
 tl::expected<PageView, PageFault> PageView::open(const std::string& path) {

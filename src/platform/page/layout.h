@@ -14,7 +14,7 @@
 namespace sc {
 
 inline constexpr uint64_t kPageMagic = 0x4b434c434e415053;  // "SPANCLCK"
-inline constexpr uint32_t kPageVersion = 5;
+inline constexpr uint32_t kPageVersion = 6;
 // A later format only adds to the page, so a library that knows this one can still read it.
 inline constexpr uint32_t kOldestPageVersion = 1;
 
@@ -29,6 +29,13 @@ struct SlotRecord {
 struct HeldRecord {
   Undelayed held;
   Span estimate;
+  uint64_t slot_checksum = 0;
+  uint64_t checksum = 0;
+};
+
+// Likewise, if `slot_checksum` says so. An agent of an earlier format leaves it as it finds it.
+struct CourseRecord {
+  Course course;
   uint64_t slot_checksum = 0;
   uint64_t checksum = 0;
 };
@@ -125,9 +132,10 @@ struct SecondPart {
   Twin<UtcRecord> utc;
   // From format 3 on: the sum in `wall_steps` when it last turned from rising to falling.
   Twin<Duration> summit;
-  Twin<DoubtsRecord> doubts;             // from format 4 on
-  std::atomic<LocalTime> steps_watched;  // likewise: when `wall_steps` was last true; 0: never
-  std::array<uint8_t, 304> spare;
+  Twin<DoubtsRecord> doubts;                  // from format 4 on
+  std::atomic<LocalTime> steps_watched;       // likewise: when `wall_steps` was last true; 0: never
+  PerScope<Companion<CourseRecord>> courses;  // from format 6 on
+  std::array<uint8_t, 64> spare;
   uint64_t unused;  // holds the place of a retired field
 };
 
@@ -178,10 +186,13 @@ enum class PageFault : uint8_t { missing, forbidden, foreign, truncated, damaged
 struct SlotCopy {
   SlotRecord record;
   HeldRecord more;
+  CourseRecord further;
 
   // Quicker than the checksums, to know again a copy that was found intact.
-  uint64_t digest() const { return sum_of(record) + sum_of(more); }
-  DelayedSlot delayed() const { return {record.slot, more.held, more.estimate}; }
+  uint64_t digest() const { return sum_of(record) + sum_of(more) + sum_of(further); }
+  bool has_course() const { return further.slot_checksum == record.checksum; }
+  Course course() const { return has_course() ? further.course : Course{}; }
+  DelayedSlot delayed() const { return {record.slot, more.held, more.estimate, course()}; }
 
  private:
   template <class Record>
@@ -205,8 +216,9 @@ class PageView {
   }
   // It is of one generation if `look`, at that scope's slot, is current afterwards.
   SlotCopy copy(Scope scope, Twin<SlotRecord>::Look look) const {
-    return {look.whole(),
-            file_->at<const PageLayout>()->second.held[scope].load(look.generation())};
+    const SecondPart& second = file_->at<const PageLayout>()->second;
+    return {look.whole(), second.held[scope].load(look.generation()),
+            second.courses[scope].load(look.generation())};
   }
   // The file was cut short, and this view has only zeros from then on.
   bool detached() const { return file_->detached(); }

@@ -207,14 +207,17 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& 
   file_->at<PageLayout>()->second.counter_is_cycles.store(counter_is_cycles() ? 1 : 0,
                                                           std::memory_order_relaxed);
   for (const Scope scope : kScopes) {
-    const auto& [slot, held, estimate] = slots[scope];
+    const auto& [slot, held, estimate, course] = slots[scope];
     check(held || slot.era.id == 0, "a slot with a span has both parts");
     SlotRecord record{slot, clock_key_, named.key(scope)};
     record.checksum = checksum_of(record);
     HeldRecord more{held.value_or(Undelayed{}), estimate, record.checksum};
     more.checksum = checksum_of(more);
+    CourseRecord further{course, record.checksum};
+    further.checksum = checksum_of(further);
     Twin<SlotRecord>& place = *file_->at<Twin<SlotRecord>>(kSlotOffsets[scope]);
     file_->at<PageLayout>()->second.held[scope].store(place.next_generation(), more);
+    file_->at<PageLayout>()->second.courses[scope].store(place.next_generation(), further);
     place.store(record);
   }
 }

@@ -19,6 +19,7 @@ struct KeptSpan {
   std::optional<Estimate> before_outage;
   std::array<LocalTime, 2> bettered{};  // when each edge last was
   uint8_t sliding_rounds = 0;           // left, in which it slides toward the news
+  std::optional<Trail> trail;           // that came with the last news
 
   // The second best of a round's answers. True if the span gave way to it, as it does
   // `on_probation`.

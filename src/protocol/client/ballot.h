@@ -36,11 +36,13 @@ bool apart(const std::optional<Estimate>& a, const std::optional<Estimate>& b, c
 class Agreed {
  public:
   const News& news() const { return news_; }
+  const std::optional<Trail>& trail(Scope scope) const { return trails_[scope]; }
 
  private:
   friend class Ballot;
   explicit Agreed(const News& news) : news_(news) {}
   News news_;
+  PerScope<std::optional<Trail>> trails_;
 };
 
 // The directory that a host has of one site.
@@ -72,6 +74,7 @@ class Ballot {
     News news;
     bool blank = false;  // it is of no use to the present remote read
     bool of_this_round = true;
+    PerScope<PackedTrail> trails;  // of `news`
   };
   struct Receipt {
     std::optional<VoterId> who;  // none if the reply is to an inquiry, or its server has gone
@@ -163,6 +166,7 @@ class Ballot {
              const std::vector<ServerId>& staying);
   void dismiss(const auto& goes);
   void discard_votes();
+  std::optional<Trail> trail(SiteId site, Scope scope, size_t needed, LocalTime ticks) const;
   void cast(const Voter& voter, const HostReply& reply, LocalTime received, Receipt& receipt);
 
   SiteId site_;

@@ -41,6 +41,10 @@ class Teller {
           time.estimate->at(now.ticks, rates).half_width() - parts.total();
       reply.times[scope] = {time.id, answer(*time.estimate, received, now.ticks, rates),
                             PackedParts::of(parts)};
+      if (!reply.utc || scope == Scope::site) {
+        reply.trails[scope] =
+            time.track.trail(reply.times[scope].answer, received, now.ticks, era, rates);
+      }
       if (era != reply.era) reply.times[scope].own_era = era;
     }
   }

@@ -11,18 +11,8 @@ static_assert(kCommonAt == kLeaseAgeAt + sizeof(LeaseAge) && kLeasedMacCovers >=
 
 // As if the request had come at the greatest age, and the reply had left at the least.
 HostReply aged(HostReply reply, const LeaseAge& age) {
-  const Duration least{age.least_ns};
-  const Duration most{age.most_ns};
-  const RateRange usual = reply.era.rates().cluster_per_tick;
-  reply.replied.ticks += least;
-  reply.aim_ns = reply.queued_ns;
-  reply.queued_ns = static_cast<int32_t>((least - most).count());
-  for (ScopeAnswer& time : reply.times.all) {
-    if (time.id == 0) continue;
-    const RateRange rate = time.own_era ? time.own_era->rates().cluster_per_tick : usual;
-    time.answer.earliest_at_reply += rate.least(least);
-    time.answer.latest_at_receipt += rate.most(most);
-  }
+  reply.aim_ns = std::exchange(reply.queued_ns, 0);
+  reply.postpone(Duration{age.most_ns}, Duration{age.least_ns});
   return reply;
 }
 
@@ -31,6 +21,7 @@ HostReply aged(HostReply reply, const LeaseAge& age) {
 // Flattened for the same reason as the Responder's encoder.
 [[gnu::flatten]] std::optional<TimePacket> blank_leased_reply(ClusterId cluster, HostReply common) {
   common.queued_ns = static_cast<int32_t>(std::exchange(common.aim_ns, 0));
+  common.trails = {};
   // The age takes as much room as the nonce that the common part is encoded with.
   static_assert(sizeof(LeaseAge) == kNonceSize);
   std::array<uint8_t, kDirectoryPacket> memory;
