@@ -72,3 +72,13 @@ which in CI means a replay. The audit passed on those four cores. What this can'
 
 It shared the machine with other work, and at times the hypervisor took 37% of the CPU. With half a core for each case, `wall_step_on_two_sites_too_wide` ended 0.15 ms past its limit. The audit,
 under ASan with eight cores, failed on widths. On a quiet machine the case was right four times of four, and the audit's release build passed. So a case now gets one core, those of wall steps two, and the audit runs alone again.
+
+## It grew again
+
+| commit | cold run on 32 cores | builds, s | pure, s | real time, s |
+| --- | --- | --- | --- | --- |
+| 25efe804 | 29.2 minutes | | | |
+| 203686de | 40.0 minutes, and one case failed | 167 | 778 | 1,159 |
+
+Own scopes brought simulated cuts of ten minutes and more, and ASan's tests came to 14,000 CPU s, of which the longest has 676. On `lopsided`, ASan takes 12.9 CPU s against the
+release build's 1.6, and its profile is flat. No stacks for allocations gives 12.3 s, and a quarantine of 16 MB 11.8. Not looking for uses after a return gives 8.5, but drops a check. None was taken.

@@ -42,3 +42,11 @@ server that all its clients ask.
 
 The machine's other cores were busy, which may be why dclock's median is above the 0.98 ms measured before: it has no
 kernel stamps. Neither gave a read out of order, but no drift or delay was injected, so that shows little.
+
+## A third look, in January 2027
+
+A model read these, the papers only in excerpt, and we did not open them again: aws/clock-bound at 281c8dd, facebook/time at 2920b41 and 7bafd0c, rubrikinc/kronos,
+the abstract of a talk on Firefly, and Clockwork's own site. Two gaps that it found have since been closed. Peers with a local reference stay narrow in a site that is cut off,
+which led to [own scopes](own-scopes-on-paper.md). SPTP and Firefly choose among paths, as servers now do with [several source ports](several-source-ports.md).
+
+TiDB once had an allocator of stamps for each site, and deleted it, after reports of failovers of a minute and of an outage on turning it off.
