@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "platform/clock/clock.h"
 #include "platform/os/udp.h"
 #include "protocol/sync/follow_up.h"
 #include "rig/load.h"
