@@ -58,6 +58,27 @@ TEST_F(Lists, ListsJoinAndAWindowOutweighsAClearTime) {
   EXPECT_EQ(findings.doubtful, 1);
 }
 
+TEST_F(Lists, AListThatNamesItsScopeServesOnlyThatOne) {
+  const auto outcome_with = [&](std::string_view rows, std::string_view ledger) {
+    options.doubtful_paths = {folder + "/list"};
+    std::ofstream(options.doubtful_paths[0]) << "host,scope,kind,from_ns,to_ns\n" << rows;
+    return outcome_of(std::string(ledger));
+  };
+  constexpr std::string_view kInSite =
+      "host,earliest_ns,latest_ns,site_earliest_ns,site_latest_ns,site_timescale\n"
+      "h,,,10,10,s\nh,,,20,20,s\n";
+  EXPECT_EQ(outcome_with("h,cluster,clear,-9000000000,9000000000\n", kInSite), "0/1/0");
+  EXPECT_EQ(outcome_with("h,cluster,doubtful,0,30\nh,site,clear,10,20\n", kInSite), "1/0/0");
+  EXPECT_EQ(outcome_with("h,site,doubtful,5,30\nh,site,clear,0,4\n", kInSite), "0/1/0");
+  EXPECT_EQ(findings.doubtful, 2);
+  EXPECT_EQ(outcome_with("h,,doubtful,900,999\nh,site,clear,10,20\n", kInSite), "0/1/0");
+
+  constexpr std::string_view kUnnamed = "host,earliest_ns,latest_ns\nh,10,10\nh,20,20\n";
+  EXPECT_EQ(outcome_with("h,site,clear,0,30\n", kUnnamed), "1/0/0");
+  EXPECT_EQ(outcome_with("h,site,clear,0,30\nh,cluster,clear,0,5\n", kUnnamed), "0/1/0");
+  EXPECT_THAT(outcome_with("h,rack,clear,0,30\n", kUnnamed), HasSubstr("cluster, region or site"));
+}
+
 TEST_F(Lists, ACommitStampOrANarrowerScopeNeedsMoreOfTheList) {
   set_list("h,clear,0,2000000000\n");
   const auto in_site = [&](int64_t first, int64_t second) {

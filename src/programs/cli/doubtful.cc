@@ -12,54 +12,84 @@ namespace {
 // One round may be under way already, and on a jittery path it takes two to show a jump.
 constexpr int kSyncsToTestReads = 3;
 
-// Waits until servers have tested every read made so far. Returns a time that those don't pass.
-Result<ClusterTime> await_test_of_reads(const DoubtfulOptions& options, HostState state) {
+using Times = PerScope<std::optional<ClusterTime>>;
+
+Times latest_edges(const HostStates& states) {
+  Times edges;
+  for (const HostState& state : states) {
+    if (state.span) edges[state.scope] = state.span->latest;
+  }
+  return edges;
+}
+
+// Waits until servers have tested every read made so far. Returns a time that those don't pass, for
+// the chosen scope and any other that could be read.
+Result<Times> await_test_of_reads(const DoubtfulOptions& options, HostStates states) {
   const auto deadline = std::chrono::steady_clock::now() + options.timeout;
-  std::optional<ClusterTime> read;
+  HostState state = TRY(choose_scope(states, options.scope));
+  Times read;
   int syncs = 0;
   while (syncs < kSyncsToTestReads || state.report.untested || !state.span) {
-    if (!read && state.span) read = state.span->latest;
+    if (!read[state.scope]) read = latest_edges(states);
     if (std::chrono::steady_clock::now() >= deadline)
       return fail("the agent has not synced often enough to vouch for this host's reads");
     std::this_thread::sleep_for(10ms);
     const uint64_t before = state.report.counts.syncs;
-    state = TRY(inspect_host(options.page, options.scope));
-    if (read && state.report.counts.syncs > before) ++syncs;
+    states = TRY(inspect_scopes(options.page));
+    state = TRY(choose_scope(states, options.scope));
+    if (read[state.scope] && state.report.counts.syncs > before) ++syncs;
   }
   // The first read may have been too high, by a jump that has since been found.
-  return std::min(read.value_or(ClusterTime{}), state.span->latest);
+  const Times last = latest_edges(states);
+  for (const Scope scope : kScopes) read[scope] = std::min(read[scope], last[scope]);
+  return read;
 }
 
-void print_record(const std::string& host, const char* kind, const Span& span) {
-  print_json({{"host", host},
+void print_record(const std::string& host, const HostState& state, const char* kind,
+                  const Span& span) {
+  Json record{{"host", host},
               {"kind", kind},
               {"from_ns", span.earliest.time_since_epoch().count()},
-              {"to_ns", span.latest.time_since_epoch().count()}});
+              {"to_ns", span.latest.time_since_epoch().count()}};
+  if (state.own_scopes) record["scope"] = name_of(state.scope);
+  print_json(record);
 }
 
 // Each clear time has a record of its own, so that a lost line can only take a proof away.
-void print_clear_times(const std::string& host, const std::vector<Span>& windows, Span listed) {
-  for (const Span& window : windows) {
+void print_clear_times(const std::string& host, const HostState& state, Span listed) {
+  for (const Span& window : state.doubts.windows) {
     const Span before{listed.earliest, std::min(listed.latest, window.earliest - 1ns)};
-    if (!before.crossed()) print_record(host, "clear", before);
+    if (!before.crossed()) print_record(host, state, "clear", before);
     listed.earliest = std::max(listed.earliest, window.latest + 1ns);
   }
-  if (!listed.crossed()) print_record(host, "clear", listed);
+  if (!listed.crossed()) print_record(host, state, "clear", listed);
 }
 
 }  // namespace
 
 void run_doubtful(const DoubtfulOptions& options) {
-  const HostState first = or_stop(inspect_host(options.page, options.scope));
-  const Result<ClusterTime> tested = await_test_of_reads(options, first);
-  const DoubtList list = inspect_host(options.page, options.scope).value_or(first).doubts;
-  for (const Span& window : list.windows) print_record(options.host, "doubtful", window);
+  const HostStates first = or_stop(inspect_scopes(options.page));
+  const Scope chosen = or_stop(choose_scope(first, options.scope)).scope;
+  const Result<Times> tested = await_test_of_reads(options, first);
+  // A scope's list serves the narrower ones too, unless those have times of their own.
+  HostStates states = inspect_scopes(options.page).value_or(first);
+  std::erase_if(states, [&](const HostState& state) {
+    return state.own_scopes ? state.scope < chosen : state.scope != chosen;
+  });
+  for (const HostState& state : states) {
+    for (const Span& window : state.doubts.windows)
+      print_record(options.host, state, "doubtful", window);
+  }
   if (!tested) stop(ExitCode::unavailable, "{}, so no time is listed as clear", tested.error());
-  if (!list.complete_since)
-    stop(ExitCode::failed,
-         "this host's agent keeps only its latest window, so no time is listed as clear; "
-         "upgrade it");
-  print_clear_times(options.host, list.windows, {*list.complete_since, *tested});
+  for (const HostState& state : states) {
+    const auto& since = state.doubts.complete_since;
+    if (!since && state.scope == chosen)
+      stop(ExitCode::failed,
+           "this host's agent keeps only its latest window, so no time is listed as clear; "
+           "upgrade it");
+    if (const auto& until = (*tested)[state.scope]; since && until)
+      print_clear_times(options.host, state, {*since, *until});
+  }
 }
 
 }  // namespace sc::cli

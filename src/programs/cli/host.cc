@@ -87,6 +87,7 @@ Result<HostStates> inspect_scopes(const std::string& page) {
   if (!notes)
     return fail("{}: its agent is still starting, or of another version", page_path(page));
   HostState shared{.report = notes->report,
+                   .own_scopes = contents.own_scopes(),
                    .now = local_now(page_path(page), contents),
                    .unused_vmclock = unused_vmclock(contents.clock)};
   inspect_utc(page, contents, shared);

@@ -31,6 +31,7 @@ struct HostState {
   Era era;                  // id 0: the page holds no span
   DoubtfulWindow doubtful;  // the latest
   DoubtList doubts;
+  bool own_scopes = false;       // their times may be any way apart
   std::optional<LocalTime> now;  // absent if the clocks have left the page's oscillator
   std::optional<Duration> age;   // of the published span
   std::optional<std::string> unused_vmclock;

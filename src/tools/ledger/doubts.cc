@@ -11,12 +11,18 @@ Edges padded(Edges range, int64_t by) {
           std::min(range.latest, INT64_MAX - by) + by};
 }
 
-void replace_spans(Stamp& stamp, Edges span, Trust trust) {
-  const Scope scope = stamp.widest_scope();
+// Between that scope's time and that of a record which names none.
+int64_t furthest_apart(Scope scope) { return scope == Scope::cluster ? 0 : kWidestSpanNs; }
+
+void replace_spans(Stamp& stamp, Scope scope, Edges span, Trust trust) {
   Stamp widened{.trust = trust, .place = stamp.place};
   widened.origin[scope] = stamp.origin[scope];
   widened.spans[scope] = span;
   stamp = widened;
+}
+
+void unlist(Stamp& stamp) {
+  replace_spans(stamp, stamp.widest_scope(), {INT64_MIN, INT64_MAX}, Trust::unlisted);
 }
 
 }  // namespace
@@ -26,25 +32,38 @@ bool Doubts::LessInAnyCase::operator()(std::string_view a, std::string_view b) c
   return std::ranges::lexicographical_compare(a, b, {}, lower, lower);
 }
 
-void Doubts::add_window(std::string_view host, Edges window) {
+void Doubts::add_window(std::string_view host, std::optional<Scope> scope, Edges window) {
   Host& known = hosts_[std::string(host)];
-  join(known.in_cluster, window);
-  join(known.in_narrower_scope, padded(window, kWidestSpanNs));
+  if (scope) {
+    known.widest = std::min(known.widest.value_or(*scope), *scope);
+    join(known.own[*scope].windows, window);
+    return;
+  }
+  join(known.shared.windows, window);
+  for (const Scope any : kScopes) join(known.own[any].windows, padded(window, furthest_apart(any)));
 }
 
-void Doubts::add_clear(std::string_view host, Edges time) {
-  join(hosts_[std::string(host)].clear, time);
+void Doubts::add_clear(std::string_view host, std::optional<Scope> scope, Edges time) {
+  Host& known = hosts_[std::string(host)];
+  if (scope) known.widest = std::min(known.widest.value_or(*scope), *scope);
+  known.has_clear_time = true;
+  join((scope ? known.own[*scope] : known.shared).clear, time);
+}
+
+void Doubts::List::close() {
+  listed = windows;
+  for (const auto& [latest, earliest] : clear) join(listed, {earliest, latest});
+  std::erase_if(listed, [this](const auto& range) {
+    const auto next = clear.lower_bound(range.second);
+    return next == clear.end() || next->second > range.first;
+  });
 }
 
 void Doubts::close() {
   closed_ = true;
   for (auto& [name, host] : hosts_) {
-    host.listed = host.in_cluster;
-    for (const auto& [latest, earliest] : host.clear) join(host.listed, {earliest, latest});
-    std::erase_if(host.listed, [&clear = host.clear](const auto& range) {
-      const auto next = clear.lower_bound(range.second);
-      return next == clear.end() || next->second > range.first;
-    });
+    host.shared.close();
+    for (List& list : host.own.all) list.close();
   }
 }
 
@@ -66,41 +85,51 @@ bool Doubts::in_gap(const Ranges& ranges, Edges span) {
   return next != ranges.end() && next->second > span.latest;
 }
 
-void Doubts::widen(std::string_view host, bool commit_stamp, Stamp& stamp) const {
-  const Scope scope = stamp.widest_scope();
-  const Edges span = stamp.spans[scope];
-  const Edges read{commit_stamp ? earliest_behind(span.earliest) : span.earliest, span.latest};
+void Doubts::widen(std::string_view host, bool commit_stamp, bool names_timescale,
+                   Stamp& stamp) const {
   const auto found = hosts_.find(host);
-  // A store for every event would have the threads contend.
-  if (found != hosts_.end() && !found->second.matched) found->second.matched = true;
-  const Edges reach = padded(read, scope == Scope::cluster ? 0 : kWidestSpanNs);
-  if (found == hosts_.end() || !covers(found->second.listed, reach)) {
-    if (found != hosts_.end() && !found->second.lost_a_list && in_gap(found->second.listed, reach))
-      found->second.lost_a_list = true;
-    replace_spans(stamp, {INT64_MIN, INT64_MAX}, Trust::unlisted);
+  if (found == hosts_.end()) {
+    unlist(stamp);
     return;
   }
-
-  const Ranges& windows =
-      scope == Scope::cluster ? found->second.in_cluster : found->second.in_narrower_scope;
-  const auto first = windows.lower_bound(read.earliest);
-  if (first == windows.end() || first->second > span.latest) return;
-  const auto last = windows.lower_bound(span.latest);
-  const bool ends_inside = last != windows.end() && last->second <= span.latest;
-  replace_spans(stamp,
-                {std::min(span.earliest, first->second), ends_inside ? last->first : span.latest},
-                Trust::doubtful);
+  const Host& known = found->second;
+  // A store for every event would have the threads contend.
+  if (!known.matched) known.matched = true;
+  const bool unnamed = !names_timescale && stamp.origin == Origin{{stamp.origin.cluster()}};
+  bool lost = false;
+  for (const Scope scope : kScopes) {
+    if (stamp.origin[scope] == 0) continue;
+    const Scope listed_in = unnamed ? known.widest.value_or(scope) : scope;
+    const List& list = known.own[listed_in];
+    const Edges span = stamp.spans[scope];
+    const Edges read{commit_stamp ? earliest_behind(span.earliest) : span.earliest, span.latest};
+    const Edges reach = padded(read, furthest_apart(listed_in));
+    if (!covers(list.listed, read) && !covers(known.shared.listed, reach)) {
+      lost = in_gap(list.listed, read) || in_gap(known.shared.listed, reach);
+      if (lost) break;
+      continue;
+    }
+    const auto first = list.windows.lower_bound(read.earliest);
+    if (first == list.windows.end() || first->second > span.latest) return;
+    const auto last = list.windows.lower_bound(span.latest);
+    const bool ends_inside = last != list.windows.end() && last->second <= span.latest;
+    replace_spans(stamp, scope,
+                  {std::min(span.earliest, first->second), ends_inside ? last->first : span.latest},
+                  Trust::doubtful);
+    return;
+  }
+  if (lost && !known.lost_a_list) known.lost_a_list = true;
+  unlist(stamp);
 }
 
 void Doubts::allow_for_lost_list(std::string_view host, Stamp& stamp) const {
   const auto found = hosts_.find(host);
-  if (found != hosts_.end() && found->second.lost_a_list)
-    replace_spans(stamp, {INT64_MIN, INT64_MAX}, Trust::unlisted);
+  if (found != hosts_.end() && found->second.lost_a_list) unlist(stamp);
 }
 
 std::optional<std::string> Doubts::unmatched_host() const {
   for (const auto& [name, host] : hosts_)
-    if (!host.matched && host.clear.empty()) return name;
+    if (!host.matched && !host.has_clear_time) return name;
   return std::nullopt;
 }
 

@@ -18,15 +18,17 @@ namespace sc::ledger {
 
 class Doubts {
  public:
-  void add_window(std::string_view host, Edges window);
-  void add_clear(std::string_view host, Edges time);
+  // In the time of that scope. With none, the scopes keep within a span of each other.
+  void add_window(std::string_view host, std::optional<Scope> scope, Edges window);
+  void add_clear(std::string_view host, std::optional<Scope> scope, Edges time);
   // After the last of those. Until then, no stamp is in doubt.
   void close();
   bool in_use() const { return closed_; }
 
-  // A doubtful stamp keeps only its widest scope, since a window holds for one. A commit stamp is
-  // the latest edge of a span that may have reached further back.
-  void widen(std::string_view host, bool commit_stamp, Stamp& stamp) const;
+  // A doubtful stamp keeps only the widest scope that is listed, since a window holds for one. A
+  // commit stamp is the latest edge of a span that may have reached further back. A lone span that
+  // names no timescale is taken to be in the widest scope of its host's lists.
+  void widen(std::string_view host, bool commit_stamp, bool names_timescale, Stamp& stamp) const;
 
   // After all events have been widened. If one lay in a gap of its host's lists, a list was lost,
   // and a wrong stamp of that time could lie anywhere. So none of that host's counts as listed.
@@ -43,13 +45,19 @@ class Doubts {
   // The span touches no range, and one follows it.
   static bool in_gap(const Ranges& ranges, Edges span);
 
-  struct Host {
-    Ranges in_cluster;
-    // A window doesn't say which scope it is from, and a narrower scope's time may be a whole span
-    // from the cluster's.
-    Ranges in_narrower_scope;
+  struct List {
+    Ranges windows;
     Ranges clear;
     Ranges listed;  // the clear times, and the windows that adjoin them
+
+    void close();
+  };
+  struct Host {
+    List shared;  // the records that name no scope
+    // Their windows include the shared ones, with room for the way between the scopes.
+    PerScope<List> own;
+    std::optional<Scope> widest;  // that a record names
+    bool has_clear_time = false;
     mutable std::atomic<bool> matched = false;
     mutable std::atomic<bool> lost_a_list = false;
   };

@@ -249,7 +249,8 @@ Result<const Event*> EventBuilder::finish() {
   if (!schema_->doubts.in_use()) return &event_;
   if (event_.host.empty())
     return fail("this event has no {}, so the doubtful windows can't be applied", names()[kHost]);
-  schema_->doubts.widen(event_.host, names()[kEarliest].empty(), event_.stamp);
+  schema_->doubts.widen(event_.host, names()[kEarliest].empty(), event_.names_timescale,
+                        event_.stamp);
   return &event_;
 }
 

@@ -10,6 +10,7 @@
 #include <unordered_map>
 
 #include "tools/ledger/merge.h"
+#include "tools/ledger/report.h"
 #include "tools/ledger/sorter.h"
 #include "tools/ledger/unread_lists.h"
 
@@ -282,19 +283,28 @@ Verdict judge_serial(const CommitStamp& first, const CommitStamp& second) {
   return judge(instant(first), instant(second), Scope::cluster);
 }
 
+Result<std::optional<Scope>> scope_of_list(const std::vector<std::string_view>& words) {
+  if (words.empty()) return std::nullopt;
+  for (const Scope scope : kScopes) {
+    if (words.size() == 1 && words.front() == kScopeWords[static_cast<size_t>(scope)]) return scope;
+  }
+  return fail("scope is {}, but must be cluster, region or site", shown(words.front()));
+}
+
 Result<Doubts> read_doubts(const Options& options) {
   if (std::ranges::count(options.paths, "-") + std::ranges::count(options.doubtful_paths, "-") > 1)
     return fail("standard input is needed twice, but can be read only once");
   Doubts doubts;
   if (options.doubtful_paths.empty()) return doubts;
-  Input input(options.doubtful_paths, {"kind", "host", "from_ns", "to_ns"});
+  Input input(options.doubtful_paths, {"kind", "host", "from_ns", "to_ns", "", "scope"});
   const auto read = input.scan(1, [&](unsigned /*worker*/, const Event& record) -> Result<> {
     const std::string_view kind = record.id;
     if (record.host.empty()) return fail("this window has no host");
+    const std::optional<Scope> scope = TRY(scope_of_list(record.after));
     if (kind == "clear")
-      doubts.add_clear(record.host, record.stamp.spans.cluster());
+      doubts.add_clear(record.host, scope, record.stamp.spans.cluster());
     else if (kind == "doubtful" || kind.empty())
-      doubts.add_window(record.host, record.stamp.spans.cluster());
+      doubts.add_window(record.host, scope, record.stamp.spans.cluster());
     else
       return fail("kind is {}, but must be clear or doubtful", shown(kind));
     return {};

@@ -35,7 +35,8 @@ def jump() -> int:
 
 def listed(kind: str) -> list[range]:
     lines = world.cli("doubtful", "--host", "h", "--page", page).stdout.splitlines()
-    return [range(r["from_ns"], r["to_ns"]) for r in map(json.loads, lines) if r["kind"] == kind]
+    records = [r for r in map(json.loads, lines) if r.get("scope", "cluster") == "cluster"]
+    return [range(r["from_ns"], r["to_ns"]) for r in records if r["kind"] == kind]
 
 
 with World() as world:
