@@ -24,7 +24,7 @@ from rig import Rig, S
 
 seed, seconds, folder = int(sys.argv[1]), float(sys.argv[2]), sys.argv[3]
 R = random.Random(seed)
-ONLY = os.environ.get("ONLY")
+ONLY, LEVEL = os.environ.get("ONLY"), os.environ.get("LEVEL")
 HOLD = float(os.environ.get("HOLD", 3.7))
 MORE, UTC, OLD, CORE, LEAP = map(os.environ.get, ("MORE", "UTC", "OLD", "CORE", "LEAP"))
 STOP, CONT = signal.SIGSTOP, signal.SIGCONT
@@ -55,7 +55,7 @@ with Rig(
     shape,
     hosts=hostn,
     spares=spares,
-    flags=words(regions),
+    flags=[*words(regions), *["--feature-level", LEVEL] * bool(LEVEL)],
     seed=seed,
     keep=folder,
     burst=int(os.environ.get("BURST", 30)),

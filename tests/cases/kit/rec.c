@@ -1,7 +1,7 @@
 // rec DIR MUTES BURST NPAGES page... remote-config...
 // Reads every host in every scope, and judges EVERY read against all that ended before it began.
 // DIR/rows gets a sample for the offline judge, and DIR/bad.jsonl the violations. Uses only the
-// public C API.
+// public C API. With $STREAMS, it also judges writers' watermarks and the queue's releases.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
@@ -22,9 +22,9 @@ static i64 now(void) {
 }
 enum { K = 4, T = 64 };
 static const char* NAME[K] = {"cluster", "site", "r1", "r2"};
-enum { ORDER, WAIT, WIDE, SLOW, FAST, GROWTH, IDS, KINDS };
+enum { ORDER, WAIT, WIDE, SLOW, FAST, GROWTH, IDS, WATERMARK, KINDS };
 static const char* KIND[] = {"order",    "commit_wait", "overwide", "too_slow",
-                             "too_fast", "growth",      "ids"};
+                             "too_fast", "growth",      "ids",      "watermark"};
 typedef struct {
   _Atomic uint64_t id;
   _Atomic i64 top, acked, by;
@@ -37,6 +37,7 @@ typedef struct {
 } handle;
 static _Atomic i64 n_read[K], n_refused, n_remote, n_wait, bad[KINDS], worst[KINDS],
     told[KINDS][256][K], first_bad, last_bad, stall;
+static _Atomic i64 n_queued, n_watermarks;
 static volatile sig_atomic_t stop;
 static int np, nr, burst;
 static char **page, **cfg;
@@ -214,6 +215,54 @@ static void* waits(void* arg) {
   }
   return 0;
 }
+static void* streams(void* arg) {
+  static struct {
+    spanclock* clock;
+    spanclock_writer* writer;
+    spanclock_queue* queue;
+    i64 mark;
+  } H[200][K];
+  unsigned seed = 3;
+  seen b;
+  for (uint64_t tag = 1; !stop; tag++) {
+    int i = rand_r(&seed) % np, k = rand_r(&seed) % K, m = mute[i];
+    __auto_type h = &H[i][k];
+    spanclock_reading r;
+    spanclock_id id;
+    i64 held, mark;
+    usleep(2000);
+    if (m & 1) continue;
+    if (!h->clock) {
+      if (spanclock_open_scope(page[i], NAME[k], &h->clock)) continue;
+      if (spanclock_writer_open(h->clock, &h->writer)) abort();
+      if (spanclock_queue_open(h->clock, &h->queue)) abort();
+    }
+    look(&b);
+    if (spanclock_read(h->clock, &r) || spanclock_writer_begin(h->writer, 0, &id, 0)) continue;
+    int failed = spanclock_writer_watermark(h->writer, &held);
+    if (spanclock_writer_end(h->writer, id)) abort();
+    if (failed || spanclock_writer_watermark(h->writer, &mark) || mute[i] != m) continue;
+    scale* s = judge(i, k, &b, &r);
+    int j = s - S;
+    if (j < b.n && id.time_ns <= b.acked[j]) flag(WAIT, i, k, b.acked[j] - id.time_ns, 2);
+    held += forge;
+    if (id.time_ns <= held || held < h->mark || mark < held)
+      flag(WATERMARK, i, k, held - h->mark, mark - held);
+    up(&s->acked, h->mark = mark);
+    uint64_t taken = 0;
+    size_t count;
+    if (spanclock_queue_push(h->queue, id.time_ns, tag)) abort();
+    if (spanclock_queue_take(h->queue, &taken, 1, 20000000, &count)) {
+      spanclock_queue_cancel(h->queue, tag);
+    } else if (mute[i] == m) {
+      if (taken != tag) flag(WAIT, i, k, 0, 3);
+      up(&s->acked, id.time_ns);
+      n_queued++;
+    }
+    n_watermarks++;
+  }
+  return 0;
+}
 static void* remote(void* arg) {
   long i = (long)arg;
   spanclock_remote* h[3];
@@ -262,6 +311,7 @@ int main(int c, char** v) {
   int k = 0;
   pthread_create(&t[k++], 0, pages, 0);
   pthread_create(&t[k++], 0, waits, 0);
+  if (env("STREAMS", 0)) pthread_create(&t[k++], 0, streams, 0);
   for (long i = 0; i < nr; i++) pthread_create(&t[k++], 0, remote, (void*)i);
   while (k) pthread_join(t[--k], 0);
   fclose(out);
@@ -272,5 +322,5 @@ int main(int c, char** v) {
       n_refused, n_remote, n_wait, stall / 1000000, (last_bad - first_bad) / 1e9);
   for (int i = 0; i < KINDS; i++)
     printf(",\"%s\":%ld,\"max_%s_ms\":%.4f", KIND[i], bad[i], KIND[i], worst[i] / 1e6);
-  puts("}");
+  printf(",\"queued\":%ld,\"watermarks\":%ld}\n", n_queued, n_watermarks);
 }
