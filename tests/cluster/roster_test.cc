@@ -4,18 +4,53 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <numbers>
 
 namespace sc {
 namespace {
 
-Duration floor_between(const Place& a, const Place& b) {
-  return Settings{.places = {a, b}}.floor(id_of(a.site), id_of(b.site));
+Duration floor_between(const Place& a, const Place& b, uint32_t level = kFoundingLevel) {
+  return Settings{.places = {a, b}, .feature_level = level}.floor(id_of(a.site), id_of(b.site));
 }
 
-TEST(Floor, IsTheStraightLineAtTheSpeedOfLight) {
+TEST(Floor, IsTheStraightLineWhileServersOf040MayRun) {
   // The equatorial diameter is 12,756,274 m, and the polar one 12,713,504.6 m.
-  EXPECT_EQ(floor_between({"a", 0, 0, 0}, {"b", 0, 180'000'000, 0}), 42'550'346ns);
-  EXPECT_EQ(floor_between({"a", 90'000'000, 0, 0}, {"b", -90'000'000, 0, 0}), 42'407'683ns);
+  EXPECT_EQ(floor_between({"a", 0, 0, 0}, {"b", 0, 180'000'000, 0}, 2), 42'550'346ns);
+  EXPECT_EQ(floor_between({"a", 90'000'000, 0, 0}, {"b", -90'000'000, 0, 0}, 2), 42'407'683ns);
+}
+
+// Tunnels 13 km under sea level, along the equator and from pole to pole. Each degree of a curve is
+// shorter by a degree's arc of its depth.
+TEST(Floor, IsJustUnderTheLightTimeThroughTheDeepestTunnel) {
+  const auto expect_just_under = [](Duration floor, double surface_m, double degrees) {
+    const double tunnel_ns = (surface_m - 13'000 * degrees * std::numbers::pi / 180) / 0.299792458;
+    EXPECT_LT(floor.count(), tunnel_ns) << degrees;
+    EXPECT_GT(floor.count(), 0.995 * tunnel_ns) << degrees;
+  };
+  for (int degrees = 20; degrees <= 170; degrees += 10) {
+    expect_just_under(floor_between({"a", 0, 0, 0}, {"b", 0, degrees * 1'000'000, 0}),
+                      111'319.49 * degrees, degrees);
+  }
+  const Place pole{"a", 90'000'000, 0, 0};
+  expect_just_under(floor_between(pole, {"b", 0, 0, 0}), 10'001'966, 90);
+  expect_just_under(floor_between(pole, {"b", -90'000'000, 0, 0}), 20'003'931, 180);
+  // Across the pole, where the surface is nearest to the centre.
+  expect_just_under(floor_between({"a", 70'000'000, 0, 0}, {"b", 70'000'000, 180'000'000, 0}),
+                    4'465'970, 40);
+}
+
+TEST(Floor, NeverFallsWithTheFeatureLevel) {
+  for (int32_t apart = 1000; apart < 180'000'000; apart *= 2) {
+    const Place a{"a", 40'000'000, 0};
+    const Place b{"b", 40'000'000, apart};
+    EXPECT_GE(floor_between(a, b, 3), floor_between(a, b, 2)) << apart;
+  }
+}
+
+TEST(Floor, OfALargeSiteHoldsForItsNearestMachine) {
+  // On the equator, 8.99 degrees are a chord of 999.7 km.
+  const Place far{"b", 0, 120'000'000, 0};
+  EXPECT_LE(floor_between({"a", 0, 0, 1'000'000}, far), floor_between({"a", 0, 8'990'000, 0}, far));
 }
 
 TEST(Floor, LeavesOutBothRadii) {
