@@ -55,6 +55,7 @@ const HostCard* CardKeeper::update(const AgentReport& report, const Published& p
       }));
   set(card_.expected, report.expected ? std::ranges::max(report.expected->all) : 0ns);
   set(card_.doubtful, doubtful);
+  set(card_.bad_oscillator, report.oscillator.out_of_bound);
   return changed ? &card_ : nullptr;
 }
 

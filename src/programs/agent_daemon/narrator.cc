@@ -57,6 +57,9 @@ std::vector<Narrator::Line> Narrator::news(const AgentReport& report) {
     lines.push_back({Level::warning,
                      "the clocks parted, or the machine was suspended or moved; syncing afresh"});
   }
+  if (const OscillatorRate& rate = report.oscillator;
+      !std::exchange(told_out_of_bound_, rate.out_of_bound) && rate.out_of_bound)
+    lines.push_back({Level::error, "alarm: " + out_of_bound_text("this host", rate)});
   const bool alarm = std::exchange(told_.alarms, counts.alarms) != counts.alarms;
   if (alarm) {
     lines.push_back(

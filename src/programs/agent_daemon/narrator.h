@@ -26,6 +26,7 @@ class Narrator {
   AgentState state_ = AgentState::searching;
   bool state_told_ = false;
   bool told_unknown_site_ = false;
+  bool told_out_of_bound_ = false;
   AgentState told_state_ = AgentState::searching;
   uint8_t told_other_site_ = 0;
   uint64_t state_since_ = 0;  // in rounds, as is the next

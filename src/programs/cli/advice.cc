@@ -17,13 +17,6 @@ namespace {
 // What a host's one hop, the age of frames and polls, and a takeover add to the geography.
 constexpr Duration kHeadroom = 400us;
 
-// How narrow a site's pins are made. Where a link joins two ranks, the lower bears it alone.
-int rank_of(const Roster& roster, const std::string& site) {
-  if (!roster.gives_time(id_of(site))) return 0;
-  const auto& favoured = roster.settings.anchor_sites;
-  return favoured.empty() || has(favoured, site) ? 2 : 1;
-}
-
 // A socket that is bound to an address of one kind can send to no other kind.
 std::string_view kind_of(const Address& address) {
   if (address.is_v4()) return address.is_loopback() ? "IPv4 loopback" : "routable IPv4";
@@ -47,34 +40,32 @@ std::string_view why_unfavoured(const Roster& roster, SiteId site) {
   return roster.members_in(site) == 0 ? "has no server" : "gives no time";
 }
 
-// `pairs` are those within the scope.
+// With no `region`, in the cluster's scope.
 void warn_of_geography(const Roster& roster, const std::vector<SitePair>& pairs,
-                       const ExpectedWidth& expected, std::vector<std::string>& warnings) {
+                       const Region* region, const ExpectedWidth& expected,
+                       std::vector<std::string>& warnings) {
+  // These share the distance, and the other sites are fitted around them.
+  std::vector<std::string> sharing = serving_sites(roster, region);
+  const auto favoured = [&](const auto& site) { return has(roster.settings.anchor_sites, site); };
+  if (std::ranges::any_of(sharing, favoured)) std::erase_if(sharing, std::not_fn(favoured));
   Duration widest{};
-  const auto judge = [&](Duration least, const std::string& why) {
-    if (least + kHeadroom <= expected.half_width) return;
-    widest = std::max(widest, least);
-    warnings.push_back(
+  for (const auto& share : shares_of_distance(roster, {pairs}, region)) {
+    const std::string& site = share.first;
+    if (share.second + kHeadroom <= expected.half_width) continue;
+    widest = std::max(widest, share.second);
+    const auto limit = std::ranges::find_if(pairs, [&](const SitePair& pair) {
+      return (pair.site_a == site || pair.site_b == site) && has(sharing, pair.site_a) &&
+             has(sharing, pair.site_b);
+    });
+    const std::string why =
+        limit != pairs.end()
+            ? limit_text(*limit) + (limit->floor > 0ns ? "" : "; coordinates would narrow that")
+            : fmt::format("site {} {}, which leaves it about {}", site,
+                          why_unfavoured(roster, id_of(site)), duration_text(share.second));
+    std::string warning =
         fmt::format("the geography can't meet {} ms{}: {}", in_ms(expected.half_width),
-                    expected.scope == "cluster" ? "" : " in " + expected.scope, why));
-  };
-  // A site that gives no time asks the nearest. One that isn't favoured must fit all that are.
-  std::map<std::string, Duration> alone;
-  for (const SitePair& pair : pairs) {
-    const int a = rank_of(roster, pair.site_a);
-    const int b = rank_of(roster, pair.site_b);
-    if (a != b) {
-      const Duration whole = 2 * pair.least_half_width();
-      Duration& least = alone.try_emplace(a > b ? pair.site_b : pair.site_a, whole).first->second;
-      least = std::min(a, b) == 0 ? std::min(least, whole) : std::max(least, whole);
-    } else {
-      judge(pair.least_half_width(),
-            limit_text(pair) + (pair.floor > 0ns ? "" : "; coordinates would narrow that"));
-    }
-  }
-  for (const auto& [site, least] : alone) {
-    judge(least, fmt::format("site {} {}, which leaves it {} at best", site,
-                             why_unfavoured(roster, id_of(site)), duration_text(least)));
+                    region == nullptr ? "" : " in " + expected.scope, why);
+    if (!has(warnings, warning)) warnings.push_back(std::move(warning));
   }
   if (widest == 0ns) return;
   // A quarter more allows for routes that change.
@@ -158,39 +149,15 @@ void warn_of_new_sources(const Roster& before, const Roster& after) {
   }
 }
 
-std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair> known) {
-  const Settings by_light{.places = roster.settings.places};
-  for (const Place& a : by_light.places) {
-    for (const Place& b : by_light.places) {
-      const auto same = [&](const SitePair& pair) {
-        return std::minmax(pair.site_a, pair.site_b) == std::minmax(a.site, b.site);
-      };
-      if (a.site == b.site || std::ranges::any_of(known, same)) continue;
-      // Light in glass goes at two thirds of its speed, so there and back takes three times as
-      // long.
-      const Duration fibre = 3 * by_light.floor(id_of(a.site), id_of(b.site));
-      known.push_back({a.site, b.site,
-                       std::max(fibre, 2 * roster.settings.floor(id_of(a.site), id_of(b.site)))});
-    }
-  }
-  for (SitePair& pair : known)
-    pair.floor = roster.settings.floor(id_of(pair.site_a), id_of(pair.site_b));
-  std::ranges::sort(known, std::greater{}, &SitePair::least_half_width);
-  return known;
-}
-
 std::vector<std::string> geography_warnings(const Roster& roster,
                                             const std::vector<SitePair>& pairs) {
   const Settings& settings = roster.settings;
   std::vector<std::string> warnings;
-  warn_of_geography(roster, pairs, {"cluster", settings.expected_in(0).cluster()}, warnings);
+  warn_of_geography(roster, pairs, nullptr, {"cluster", settings.expected_in(0).cluster()},
+                    warnings);
   for (const Region& region : settings.regions) {
-    std::vector<SitePair> inside = pairs;
-    std::erase_if(inside, [&](const SitePair& pair) {
-      return !has(region.sites, pair.site_a) || !has(region.sites, pair.site_b);
-    });
     const Duration expected = settings.expected_in(id_of(region.sites.front()))[Scope::region];
-    warn_of_geography(roster, inside, {region.name, expected}, warnings);
+    warn_of_geography(roster, pairs, &region, {region.name, expected}, warnings);
   }
   return warnings;
 }

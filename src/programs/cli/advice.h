@@ -18,10 +18,6 @@ std::vector<std::string> placement_warnings(const Roster& roster);
 // Warns of each site that a change has made unmasked, or left with only a vote.
 void warn_of_new_sources(const Roster& before, const Roster& after);
 
-// `known`, and for other sites with coordinates the round trip of a straight fibre, each with its
-// floor. The most limiting comes first.
-std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair> known);
-
 // For each scope whose expected half-width can't be met: why, and what to expect instead.
 std::vector<std::string> geography_warnings(const Roster& roster,
                                             const std::vector<SitePair>& pairs);

@@ -70,6 +70,8 @@ struct StatusOptions {
   Duration interval = 1s;
   bool check = false;
   bool servers_only = false;
+  bool commit_waits = false;
+  std::vector<std::string> places;  // to try
 };
 
 struct HostsOptions : AdminOptions {

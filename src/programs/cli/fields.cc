@@ -129,6 +129,13 @@ Result<> check_name(const std::string& name) {
   return {};
 }
 
+void check_known(const std::vector<std::string>& named, const std::vector<std::string>& sites) {
+  for (const std::string& site : named) {
+    if (!has(sites, site))
+      stop(ExitCode::bad_input, "no site is named '{}'; {}", site, suggest(site, sites));
+  }
+}
+
 void check_references(const std::vector<std::string>& references, const Roster& roster) {
   const auto members = mapped(roster.members, &Member::name);
   for (const std::string& name : references) {

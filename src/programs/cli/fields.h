@@ -11,6 +11,7 @@ namespace sc::cli {
 
 // A new name must be fit for a TOML file and a terminal.
 Result<> check_name(const std::string& name);
+void check_known(const std::vector<std::string>& named, const std::vector<std::string>& sites);
 void check_references(const std::vector<std::string>& references, const Roster& roster);
 
 // Resolves the addresses. An empty `wan_address` is the same as `address`.

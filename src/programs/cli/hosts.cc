@@ -6,6 +6,7 @@
 
 #include "common/base/vectors.h"
 #include "programs/cli/session.h"
+#include "tools/admin/oscillators.h"
 #include "tools/admin/text.h"
 
 namespace sc::cli {
@@ -19,19 +20,20 @@ void print_hosts_json(const Census& census, const ClusterView& view,
     if (&host != &census.hosts.front()) text += ',';
     text += json_text(host_json(host, view));
   }
-  say(R"({}],"warnings":{}}})", text, json_text(warnings));
+  say(R"({}],"oscillators":{},"warnings":{}}})", text, json_text(fleet_rates_json(view, census)),
+      json_text(warnings));
 }
 
 std::string hosts_text(const Census& census, const ClusterView& view) {
   std::vector<Row> rows{
-      {"HOST", "SITE", "ADDRESS", "HALF-WIDTH", "HEARD", "VERSION", "KEY", "STATE"}};
+      {"HOST", "SITE", "ADDRESS", "HALF-WIDTH", "OSCILLATOR", "HEARD", "VERSION", "KEY", "STATE"}};
   for (const auto& host : census.hosts) {
     const auto half_width = half_width_of(host, view);
     const auto troubles = host.verdict.troubles.names();
     rows.push_back({host.last.card.name, host.last.card.site, host.last.from.text(),
                     half_width ? duration_text(*half_width) : "no time",
-                    duration_text(host.verdict.age) + " ago", host.last.card.version,
-                    std::to_string(host.last.key),
+                    rate_text(host.last.rate.to_servers), duration_text(host.verdict.age) + " ago",
+                    host.last.card.version, std::to_string(host.last.key),
                     troubles.empty() ? "ok" : fmt::format("{}", fmt::join(troubles, ", "))});
   }
   return table_text(rows);

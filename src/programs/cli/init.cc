@@ -3,22 +3,14 @@
 
 #include "common/base/vectors.h"
 #include "platform/config/layout.h"
-#include "platform/config/suggest.h"
 #include "programs/cli/advice.h"
 #include "programs/cli/fields.h"
+#include "programs/cli/placements.h"
 #include "programs/cli/status_text.h"
 #include "tools/admin/text.h"
 
 namespace sc::cli {
 namespace {
-
-void check_known(const std::vector<std::string>& named, const Description& description) {
-  for (const std::string& site : named) {
-    if (!has(description.sites, site))
-      stop(ExitCode::bad_input, "no site is named '{}'; {}", site,
-           suggest(site, description.sites));
-  }
-}
 
 Description describe(const InitOptions& options) {
   if (!options.description.empty()) {
@@ -41,7 +33,7 @@ Description describe(const InitOptions& options) {
   description.sites.erase(std::ranges::unique(description.sites).begin(), description.sites.end());
   const SettingsEdit edit = parse_settings(options.settings);
   edit.apply(description.roster.settings);
-  check_known(edit.sites, description);
+  check_known(edit.sites, description.sites);
   or_reject(validate(description.roster));
   return description;
 }
@@ -61,14 +53,22 @@ void check_startable(const Description& description) {
        "`unmasked_sites` under [settings])");
 }
 
-std::vector<SitePair> geography(const InitOptions& options, const Description& description) {
-  const auto measured = mapped(options.round_trips, parse_round_trip);
-  for (const SitePair& pair : measured) check_known({pair.site_a, pair.site_b}, description);
-  or_reject(check_floors(description.roster.settings, measured));
-  return expected_pairs(description.roster, measured);
+Geography expected_geography(const InitOptions& options, const Description& description) {
+  Geography given;
+  for (const SitePair& pair : mapped(options.round_trips, parse_round_trip)) {
+    check_known({pair.site_a, pair.site_b}, description.sites);
+    if (pair.site_a == pair.site_b) {
+      given.local_trips[pair.site_a] = {pair.round_trip, pair.round_trip};
+    } else {
+      given.pairs.push_back(pair);
+    }
+  }
+  or_reject(check_floors(description.roster.settings, given.pairs));
+  given.pairs = expected_pairs(description.roster, given.pairs);
+  return given;
 }
 
-void print_files(const Layout& layout, const Description& description,
+void print_files(const Layout& layout, const Description& description, const Geography& geography,
                  const std::vector<std::string>& warnings) {
   Json json{{"dir", layout.folder()}, {"admin_config", layout.admin_config()}};
   for (const Member& member : description.roster.members) {
@@ -79,12 +79,13 @@ void print_files(const Layout& layout, const Description& description,
   for (const std::string& site : description.sites) {
     json["sites"].push_back({{"name", site}, {"agent_config", layout.agent_config(site)}});
   }
+  json["commit_waits"] = placements_json(placements(description.roster, geography), geography);
   json["warnings"] = warnings;
   print_json(json);
 }
 
 void print_next_steps(const Layout& layout, const Description& description,
-                      const std::vector<SitePair>& pairs) {
+                      const Geography& geography) {
   say("Wrote a new cluster to {}:\n", layout.folder().native());
   std::vector<Row> rows;
   rows.reserve(description.roster.members.size() + description.sites.size() + 2);
@@ -98,12 +99,12 @@ void print_next_steps(const Layout& layout, const Description& description,
   rows.push_back({"  admin.toml, admin.keys", "for administrators"});
   rows.push_back({"  cluster.keys", "the source of all other keys: keep it secret, and backed up"});
   print(table_text(rows));
-  if (!pairs.empty()) {
-    say("\nGeography: {}.", limit_text(pairs.front()));
-  } else if (description.sites.size() > 1) {
-    say("\nGeography: unknown. With no coordinates, 5 ms holds to about 18 ms of round trip "
-        "between\nsites, and less if their local networks are slow.");
-  }
+  if (!geography.pairs.empty()) say("\nGeography: {}.", limit_text(geography.pairs.front()));
+  const auto all = placements(description.roster, geography);
+  print('\n' + placements_text(all, geography));
+  if (!is_measured(all.front(), geography))
+    say("`init --round-trip SITE,SITE,MS` takes measured ones, and once the cluster runs,\n"
+        "`spanclock status --commit-waits` measures those between servers.");
   say("\nNext:\n"
       "  1. Copy each server's folder to its machine, and run: spanclock-server --config "
       "server.toml\n"
@@ -119,7 +120,7 @@ void print_next_steps(const Layout& layout, const Description& description,
 void run_init(const InitOptions& options) {
   const Description description = describe(options);
   check_startable(description);
-  const auto pairs = geography(options, description);
+  const Geography geography = expected_geography(options, description);
   const Layout layout(options.dir);
   const auto chronyd = Address::parse(options.chronyd);
   if (!chronyd || !chronyd->is_loopback() || chronyd->port == 0)
@@ -129,11 +130,12 @@ void run_init(const InitOptions& options) {
   };
   or_stop(lay_out_cluster(layout, description, {.adjust_server = name_chronyd}));
   auto warnings = placement_warnings(description.roster);
-  std::ranges::move(geography_warnings(description.roster, pairs), std::back_inserter(warnings));
+  std::ranges::move(geography_warnings(description.roster, geography.pairs),
+                    std::back_inserter(warnings));
   if (options.json) {
-    print_files(layout, description, warnings);
+    print_files(layout, description, geography, warnings);
   } else {
-    print_next_steps(layout, description, pairs);
+    print_next_steps(layout, description, geography);
   }
   for (const std::string& warning : warnings) warn(warning);
 }

@@ -51,6 +51,7 @@ void add_state(Exposition& out, const HostState& state) {
   out.gauge("vmclock_unused", "1 if the machine has a VMClock that readers don't watch.",
             state.unused_vmclock ? 1 : 0);
   add_version_and_keys(out, state.report.version, state.report.keys);
+  add_oscillator(out, state.report.oscillator);
   add_counts(out, state);
 }
 

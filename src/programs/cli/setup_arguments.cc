@@ -35,7 +35,7 @@ void add_init(CLI::App& app) {
       ->capture_default_str();
   add_value(command, "--from", "FILE", options.description, "A cluster description, in TOML");
   add_value(command, "--round-trip", "SITE,SITE,MS", options.round_trips,
-            "A measured round trip, used only to say what width to expect");
+            "A measured round trip between sites or within one, only to estimate commit waits");
   add_json_flag(command, options.json);
 }
 

@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "programs/cli/advice.h"
+#include "programs/cli/fields.h"
+#include "programs/cli/placements.h"
 #include "programs/cli/session.h"
 #include "programs/cli/status_text.h"
 #include "tools/admin/cuts.h"
@@ -34,16 +36,37 @@ bool healthy(const Census& census) {
                               [](const HostRecord& host) { return host.verdict.troubles.acute(); });
 }
 
-void show(const ClusterView& view, const Census& census, bool as_json) {
+// Refuses what `settings set` would.
+std::vector<Place> places_to_try(const StatusOptions& options, const ClusterView& view) {
+  const SettingsEdit edit = parse_settings({.places = options.places});
+  if (edit.sites.empty()) return {};
+  const auto sites = sites_of(view.roster);
+  check_known(edit.sites, {sites.begin(), sites.end()});
+  Roster placed = view.roster;
+  edit.apply(placed.settings);
+  or_reject(validate(placed, placed.members));
+  or_reject(check_floors(placed.settings, measured_pairs(view)));
+  Settings given;
+  edit.apply(given);
+  return given.places;
+}
+
+void show(const ClusterView& view, const Census& census, const StatusOptions& options) {
   Json json = status_json(view, census);
   std::string text = status_text(view, census);
+  if (options.commit_waits) {
+    const Geography geography = geography_of(view);
+    const auto all = placements(view.roster, geography, places_to_try(options, view));
+    json["commit_waits"] = placements_json(all, geography);
+    text = placements_text(all, geography);
+  }
   if (is_too_wide(view)) {
     for (const std::string& warning : geography_warnings(view.roster, measured_pairs(view))) {
       json["warnings"].push_back(warning);
       text += fmt::format("warning: {}\n", warning);
     }
   }
-  print_either(as_json, json, text);
+  print_either(options.admin.json, json, text);
 }
 
 ExitCode look_and_show(Session& session, const StatusOptions& options, const char* prelude = "") {
@@ -57,7 +80,7 @@ ExitCode look_and_show(Session& session, const StatusOptions& options, const cha
     complain(error);
     return view ? ExitCode::failed : exit_code_of(view.error());
   }
-  show(*view, *census, json);
+  show(*view, *census, options);
   const bool well = healthy(*view) && (options.servers_only || healthy(*census));
   return options.check && !well ? ExitCode::unhealthy : ExitCode::ok;
 }

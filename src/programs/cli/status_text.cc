@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "programs/cli/output.h"
+#include "programs/cli/placements.h"
+#include "tools/admin/oscillators.h"
 #include "tools/admin/scopes.h"
 #include "tools/admin/text.h"
 #include "tools/admin/utc.h"
@@ -11,7 +13,7 @@
 namespace sc::cli {
 namespace {
 
-std::string summary_text(const ClusterView& view) {
+std::string summary_text(const ClusterView& view, const Census& census) {
   const Member* steerer = view.steerer();
   std::vector<Row> rows{
       {"steerer",
@@ -29,6 +31,11 @@ std::string summary_text(const ClusterView& view) {
   auto pairs = measured_pairs(view);
   std::erase_if(pairs, [](const SitePair& pair) { return pair.floor_is_beaten(); });
   if (!pairs.empty()) rows.push_back({"geography", limit_text(pairs.front())});
+  if (const std::string waits = wait_range_text(estimate_waits(view.roster, geography_of(view)));
+      !pairs.empty() && !waits.empty())
+    rows.push_back({"commit wait", waits + " while nothing fails; see `status --commit-waits`"});
+  if (const std::string rates = fleet_rates_text(view, census); !rates.empty())
+    rows.push_back({"oscillators", rates});
   if (const UtcSummary utc = summarize_utc(view); !utc.references.empty()) {
     rows.push_back({"UTC", utc.offset ? "cluster time " + offset_text(*utc.offset) : "UNKNOWN"});
   }
@@ -139,15 +146,15 @@ std::string verdicts_text(const ClusterView& view) {
 }
 
 std::string servers_text(const ClusterView& view) {
-  std::vector<Row> rows{
-      {"SERVER", "SITE", "STATE", "EPOCH", "HALF-WIDTH", "CLOCK FAULTS", "VERSION", "KEY"}};
+  std::vector<Row> rows{{"SERVER", "SITE", "STATE", "EPOCH", "HALF-WIDTH", "CLOCK FAULTS",
+                         "VERSION", "KEY", "OSCILLATOR"}};
   for (const Member& member : view.roster.members) {
     Row& row = rows.emplace_back(Row{member.name, member.site, state_text(view, member)});
     if (const ServerStatus* status = view.status_of(member.id())) {
-      row.insert(row.end(),
-                 {std::to_string(status->epoch),
-                  status->span ? duration_text(status->span->half_width()) : "no time",
-                  std::to_string(status->clock_faults), status->version, key_text(status->keys)});
+      row.insert(row.end(), {std::to_string(status->epoch),
+                             status->span ? duration_text(status->span->half_width()) : "no time",
+                             std::to_string(status->clock_faults), status->version,
+                             key_text(status->keys), rate_text(status->oscillator.to_servers)});
     }
   }
   return table_text(rows) + verdicts_text(view);
@@ -171,16 +178,18 @@ std::string waits_text(const ClusterView& view) {
 }
 
 std::string limit_text(const SitePair& pair) {
-  return fmt::format("{} and {} (round trip {}, {}) allow a half-width of {} at best", pair.site_a,
-                     pair.site_b, duration_text(pair.round_trip),
+  const bool chained = pair.by_chain < (pair.round_trip - 2 * pair.floor) * 0.99;
+  return fmt::format("{} and {} ({}round trip {}, {}{}) allow a half-width of {}{}", pair.site_a,
+                     pair.site_b, pair.guessed ? "guessed " : "", duration_text(pair.round_trip),
                      pair.floor > 0ns ? "floor " + duration_text(pair.floor) : "no floor",
-                     duration_text(pair.least_half_width()));
+                     chained ? ", better through other sites" : "",
+                     duration_text(pair.least_half_width()), pair.guessed ? " or so" : " at best");
 }
 
 std::string status_text(const ClusterView& view, const Census& census) {
-  std::string text =
-      fmt::format("{}{}\n{}\n{}\n{}\n{}", summary_text(view), waits_text(view), sites_text(view),
-                  scopes_text(view), servers_text(view), hosts_text(view, census));
+  std::string text = fmt::format("{}{}\n{}\n{}\n{}\n{}", summary_text(view, census),
+                                 waits_text(view), sites_text(view), scopes_text(view),
+                                 servers_text(view), hosts_text(view, census));
   text += references_text(view);
   auto warnings = summarize_warnings(view);
   std::ranges::move(host_warnings(census, view), std::back_inserter(warnings));

@@ -7,6 +7,7 @@
 #include "library/feeds/wall.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/explanation.h"
+#include "tools/admin/oscillators.h"
 #include "tools/admin/text.h"
 #include "tools/admin/utc.h"
 
@@ -71,6 +72,7 @@ Json why_json(const HostState& state, const HostStates& all) {
           {"warnings", state.warnings()},
           {"scopes", mapped(all, scope_json)},
           {"utc", utc_json(state)},
+          {"oscillator", oscillator_json(state.report.oscillator)},
           {"age_ns", ns_or_null(state.age)},
           {"poll_ns", state.report.poll.count()},
           {"other_site", state.report.other_site != 0},
@@ -102,6 +104,11 @@ std::string summary_text(const HostState& state) {
                             state.utc_half_width ? "a read has a half-width of " +
                                                        duration_text(*state.utc_half_width)
                                                  : "reads are REFUSED")});
+  }
+  if (const OscillatorRate& rate = state.report.oscillator; rate.to_servers.measured()) {
+    rows.push_back({"oscillator", rate_text(rate.to_servers) + " against the servers'"});
+    if (rate.to_wall.measured() && rate.to_wall.on_scale())
+      rows.back().back() += fmt::format(", and {} against its wall clock", rate_text(rate.to_wall));
   }
   if (state.report.other_site != 0) rows.push_back({"note", "its time comes from another site"});
   for (const std::string& warning : state.warnings()) rows.push_back({"WARNING", warning});

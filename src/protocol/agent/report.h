@@ -151,11 +151,12 @@ struct AgentReport {
     return const_cast<AgentReport&>(*this).doubt_in(scope);
   }
   std::optional<PerScope<Duration>> expected;  // as in Directory
+  OscillatorRate oscillator;
 
   Duration expected_in(Scope scope) const { return expected.value_or(kPromisedInEachScope)[scope]; }
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
-          sources, version, keys, later(untested, doubt.opposite, expected));
+          sources, version, keys, later(untested, doubt.opposite, expected, oscillator));
   }
 };
 

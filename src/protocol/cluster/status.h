@@ -10,6 +10,7 @@
 #include "common/time/span.h"
 #include "common/wire/keys.h"
 #include "protocol/cluster/fitness.h"
+#include "protocol/cluster/oscillator_rate.h"
 #include "protocol/cluster/scope_steering.h"
 #include "protocol/utc/status.h"
 
@@ -58,6 +59,15 @@ struct SiteDistance {
   void fields(auto& visit) { visit(site, round_trip); }
 };
 
+// Round trips within a site.
+struct LocalTrip {
+  Duration least{};
+  Duration usual{};
+
+  bool operator==(const LocalTrip&) const = default;
+  void fields(auto& visit) { visit(least, usual); }
+};
+
 struct ServerStatus {
   ServerId id = 0;
   Standing standing = Standing::catching_up;
@@ -91,13 +101,18 @@ struct ServerStatus {
   std::vector<ServerId> drops_large_to;
   std::vector<ServerFitness> verdicts;  // from the steerer only
   std::vector<ScopeSteering> steering;  // of the scopes that it votes in
+  OscillatorRate oscillator;
+  LocalTrip local_trip;  // to its site's nearest anchor; 0: not known
+  // For each of `distances`: by how much the way there exceeds half of it, if the middle of each
+  // server's span is taken for the time. That error cancels around any loop of sites.
+  std::vector<Duration> skews;
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
           distances, retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets,
           version, feature_level, keys,
           later(utc, history, old_key_read_ago, unheard, slowest_poll, lead, creditable,
-                drops_large_to, verdicts, steering));
+                drops_large_to, verdicts, steering, oscillator, local_trip, skews));
   }
 };
 

@@ -173,10 +173,15 @@ std::vector<ServerId> Peers::with_rows(const HasRow& has_row) const {
   return servers;
 }
 
-const Link* Peers::link_to(ServerId server) const {
+const Peers::Peer* Peers::find(ServerId server) const {
   const auto found = std::ranges::find_if(
       peers_, [&](const Peer& peer) { return peer.server == server && !peer.replaced; });
-  return found == peers_.end() ? nullptr : &found->link;
+  return found == peers_.end() ? nullptr : &*found;
+}
+
+const Link* Peers::link_to(ServerId server) const {
+  const Peer* peer = find(server);
+  return peer == nullptr ? nullptr : &peer->link;
 }
 
 }  // namespace sc

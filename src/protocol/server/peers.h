@@ -67,7 +67,8 @@ class Peers {
                                  const Rates& rates) const;
   // The servers whose present oscillators have a row.
   std::vector<ServerId> with_rows(const HasRow& has_row) const;
-  // The link to a server's present oscillator, or null.
+  // A server's present oscillator, and the link to that. Null if there is none.
+  const Peer* find(ServerId server) const;
   const Link* link_to(ServerId server) const;
 
  private:

@@ -10,6 +10,7 @@
 
 #include "common/time/span.h"
 #include "common/wire/codec.h"
+#include "protocol/cluster/oscillator_rate.h"
 #include "protocol/cluster/roster.h"
 
 namespace sc {
@@ -43,6 +44,7 @@ struct HostCard {
   std::optional<Duration> half_width;
   ServerId missed = 0;  // one that doesn't answer it, if that leaves it none to spare
   Duration expected{};  // the most of its scopes' expected half-widths; 0: kPromisedHalfWidth
+  bool bad_oscillator = false;  // it is out of bound
 
   static constexpr size_t kLongestVersion = 15;
 
@@ -52,7 +54,7 @@ struct HostCard {
   bool operator==(const HostCard&) const = default;
   void fields(auto& visit) {
     visit(id, name, site, version, newest_key, poll_ms, syncing, wide, doubtful,
-          later(run, serial, half_width, missed, expected));
+          later(run, serial, half_width, missed, expected, bad_oscillator));
   }
   bool valid() const {
     return name.size() <= kLongestName && site.size() <= kLongestName &&
@@ -70,6 +72,7 @@ struct Sighting {
   Address from;                        // set by whoever has the socket
   double drift_ppm = 0;                // of the half-width, while the host doesn't sync
   bool undated = false;  // it shows no span of the server's era, so it may be of any age
+  HostRate rate;
 };
 
 }  // namespace sc

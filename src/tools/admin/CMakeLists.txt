@@ -1,1 +1,2 @@
-spanclock_part(admin spanclock_quorum spanclock_config spanclock_fleet nlohmann_json::nlohmann_json)
+spanclock_part(admin spanclock_quorum spanclock_config spanclock_fleet spanclock_steering
+               nlohmann_json::nlohmann_json)

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/vectors.h"
+#include "tools/admin/oscillators.h"
 
 namespace sc {
 namespace {
@@ -144,6 +145,9 @@ Json host_json(const HostRecord& host, const ClusterView& view) {
           {"half_width_ns", ns_or_null(half_width_of(host, view))},
           {"state", troubles.empty() ? "ok" : troubles.front()},
           {"troubles", troubles},
+          {"oscillator",
+           {{"against_servers", rate_json(host.last.rate.to_servers)},
+            {"out_of_bound", card.bad_oscillator}}},
           {"heard_ago_ns", host.verdict.age.count()},
           {"version", card.version},
           {"key_generation", host.last.key},
@@ -157,6 +161,7 @@ Json status_json(const ClusterView& view, const Census& census) {
     json["warnings"].push_back(warning);
   json["hosts"] = {{"in_trouble", census.hosts.size()},
                    {"sites", mapped(summarize_hosts(census, view.roster), site_json)}};
+  json["oscillators"] = fleet_rates_json(view, census);
   return json;
 }
 

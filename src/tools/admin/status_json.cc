@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/vectors.h"
+#include "tools/admin/oscillators.h"
 #include "tools/admin/scopes.h"
 #include "tools/admin/utc.h"
 #include "tools/admin/verdicts.h"
@@ -50,6 +51,7 @@ Json server_json(const ClusterView& view, const Member& member) {
                   {"newest", status->keys.newest}};
   json["frames_committed"] = status->frames_committed;
   json["clock_faults"] = status->clock_faults;
+  json["oscillator"] = oscillator_json(status->oscillator);
   json["alarms"] = status->alarms;
   json["rejected_packets"] = status->rejected_packets;
   return json;

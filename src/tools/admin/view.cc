@@ -9,6 +9,7 @@
 #include "protocol/quorum/word.h"
 #include "tools/admin/cuts.h"
 #include "tools/admin/expected.h"
+#include "tools/admin/oscillators.h"
 #include "tools/admin/scopes.h"
 #include "tools/admin/text.h"
 #include "tools/admin/utc.h"
@@ -287,25 +288,43 @@ std::vector<SiteSummary> summarize_sites(const ClusterView& view) {
 }
 
 std::vector<SitePair> measured_pairs(const ClusterView& view) {
-  std::map<std::pair<std::string, std::string>, Duration> best;
+  std::map<std::pair<std::string, std::string>, std::vector<SitePair>> reports;
   for (const auto& [id, status] : view.statuses) {
     const Member* near = view.roster.find(id);
-    for (const SiteDistance& distance : status.distances) {
-      const auto far = std::ranges::find(view.roster.members, distance.site, &Member::site_id);
+    for (size_t n = 0; n < status.distances.size(); ++n) {
+      const auto& [site, round_trip] = status.distances[n];
+      const auto far = std::ranges::find(view.roster.members, site, &Member::site_id);
       if (near == nullptr || far == view.roster.members.end() || near->site == far->site) continue;
-      Duration& least =
-          best.try_emplace(std::minmax(near->site, far->site), distance.round_trip).first->second;
-      least = std::min(least, distance.round_trip);
+      const auto [a, b] = std::minmax(near->site, far->site);
+      const Duration skew = n < status.skews.size() ? status.skews[n] : 0ns;
+      reports[{a, b}].push_back({a, b, round_trip, {}, a == near->site ? skew : -skew});
     }
   }
   std::vector<SitePair> pairs;
-  pairs.reserve(best.size());
-  for (const auto& [sites, round_trip] : best) {
-    pairs.push_back({sites.first, sites.second, round_trip,
-                     view.roster.settings.floor(id_of(sites.first), id_of(sites.second))});
+  pairs.reserve(reports.size());
+  for (auto& [sites, all] : reports) {
+    std::ranges::sort(all, {}, &SitePair::skew);
+    pairs.push_back(std::ranges::min(all, {}, &SitePair::round_trip));
+    pairs.back().skew = all[all.size() / 2].skew;
   }
-  std::ranges::sort(pairs, std::greater{}, &SitePair::least_half_width);
-  return pairs;
+  return ranked(std::move(pairs), view.roster);
+}
+
+Geography geography_of(const ClusterView& view) {
+  Geography geography{expected_pairs(view.roster, measured_pairs(view))};
+  std::map<std::string, std::vector<LocalTrip>> trips;
+  for (const auto& [id, status] : view.statuses) {
+    const Member* member = view.roster.find(id);
+    if (member != nullptr && status.local_trip.usual > 0ns)
+      trips[member->site].push_back(status.local_trip);
+  }
+  for (auto& [site, all] : trips) {
+    for (const auto part : {&LocalTrip::least, &LocalTrip::usual}) {
+      std::ranges::sort(all, {}, part);
+      geography.local_trips[site].*part = all[all.size() / 2].*part;
+    }
+  }
+  return geography;
 }
 
 std::optional<Wait> split_wait(const ClusterView& view) {
@@ -388,6 +407,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
     warnings.push_back(fmt::format("{} has raised {} alarm(s) since it started: see its log",
                                    member.name, status->alarms));
   }
+  std::ranges::move(oscillator_warnings(view), std::back_inserter(warnings));
   if (const auto silent = mapped(view.silent(), &Member::name); !silent.empty())
     warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
   if (const auto cut = cut_warning(view)) warnings.push_back(*cut);

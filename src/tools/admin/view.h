@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "common/time/floor.h"
 #include "protocol/cluster/roster.h"
 #include "protocol/cluster/status.h"
+#include "tools/admin/geography.h"
 #include "tools/admin/width.h"
 
 namespace sc {
@@ -80,19 +80,10 @@ struct ScopeSummary : Serving {
 // The regions and then the sites, in their own scopes. One that gives no time has none.
 std::vector<ScopeSummary> summarize_scopes(const ClusterView& view);
 
-struct SitePair {
-  std::string site_a;
-  std::string site_b;
-  Duration round_trip{};
-  Duration floor{};
-
-  bool floor_is_beaten() const { return beats_floor(round_trip, floor, kNoFloorTolerance); }
-  // Two sites share what the floors leave unknown, so one of them is at least this wide.
-  Duration least_half_width() const { return std::max(round_trip - 2 * floor, 0ns) / 4; }
-};
-
 // The round trips that the anchors measure, the most limiting first.
 std::vector<SitePair> measured_pairs(const ClusterView& view);
+// Those, the ones within sites, and guesses for the rest.
+Geography geography_of(const ClusterView& view);
 
 // One reason to wait, with every server that gives it.
 struct SharedWait {

@@ -119,7 +119,8 @@ class CensusTaker {
 
   void ask_spreads(size_t server) {
     caller_.ask(server, AskSpreads{}, [this, server](Answer& answer, Time /*received*/) {
-      const auto& [sites, full, listening, missing] = std::get<Spreads>(answer);
+      const auto& [sites, full, listening, missing, rates] = std::get<Spreads>(answer);
+      census_.rates[target_->servers[server].id()] = rates;
       if (listening && *listening < 2 * target_->host_poll)
         starting_.push_back(&target_->servers[server]);
       if (missing != 0) ask_who_is_missed(server, missing);

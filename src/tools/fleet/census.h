@@ -26,6 +26,7 @@ struct Census {
   std::vector<std::string> starting;    // servers that have yet to hear from all of their hosts
   // Servers that don't answer a host which has none to spare, each with one such host.
   std::map<std::string, std::string> missed_by;
+  std::map<ServerId, FleetRates> rates;  // of each server's hosts, against that server
 
   bool complete() const { return unanswered.empty() && full.empty() && starting.empty(); }
 };

@@ -16,20 +16,22 @@
 
 namespace sc {
 
-// The gravest first, but for the last. Widths and refusals are of any scope that the host has.
+// The gravest first, but for the last two. Widths and refusals are of any scope that the host has.
 enum class Trouble : uint8_t {
-  silent,       // no card for too long: its agent is dead or cut off
-  refusing,     // it holds no span that may be read
-  wide,         // not known to be under the promised half-width
-  not_syncing,  // its agent runs, but isn't given the time, or has a site that nobody knows
-  doubtful,     // its clocks have lately jumped
-  old_key,      // a step behind in a rotation
-  old_version,  // older than a server
-  duplicate,    // several agents have used its id at once, so one may hide another's death
+  silent,          // no card for too long: its agent is dead or cut off
+  refusing,        // it holds no span that may be read
+  wide,            // not known to be under the promised half-width
+  not_syncing,     // its agent runs, but isn't given the time, or has a site that nobody knows
+  doubtful,        // its clocks have lately jumped
+  old_key,         // a step behind in a rotation
+  old_version,     // older than a server
+  duplicate,       // several agents have used its id at once, so one may hide another's death
+  bad_oscillator,  // it is outside `oscillator_ppm`
 };
 
-inline constexpr std::array<std::string_view, 8> kTroubleNames{
-    "silent", "refusing", "wide", "not_syncing", "doubtful", "old_key", "old_version", "duplicate"};
+inline constexpr std::array<std::string_view, 9> kTroubleNames{
+    "silent",  "refusing",    "wide",      "not_syncing",   "doubtful",
+    "old_key", "old_version", "duplicate", "bad_oscillator"};
 
 class Troubles {
  public:
@@ -79,7 +81,7 @@ struct HostRecord {
   HostVerdict verdict;
 
   void fields(auto& visit) {
-    visit(last.card, last.site, last.key, last.half_width, last.from, verdict, later());
+    visit(last.card, last.site, last.key, last.half_width, last.from, verdict, later(last.rate));
   }
 };
 
@@ -154,6 +156,22 @@ struct Spread {
 
 inline constexpr size_t kMostSpreads = 31;  // so many fit a datagram
 
+// The range of many oscillators' rates against one clock.
+struct FleetRates {
+  // One machine that has just started would otherwise hide what is known of the rest.
+  static constexpr double kMostUncertaintyPpm = 5;
+
+  PpmRange range;
+  bool incomplete = false;  // some are left out
+
+  static bool counts(const PpmRange& rate) {
+    return rate.measured() && rate.uncertainty() <= kMostUncertaintyPpm;
+  }
+
+  bool operator==(const FleetRates&) const = default;
+  void fields(auto& visit) { visit(range, incomplete); }
+};
+
 struct Spreads {
   std::vector<Spread> sites;  // those with the most hosts
   bool full = false;          // the server has lately turned hosts away, for want of room
@@ -161,8 +179,9 @@ struct Spreads {
   // after a restart.
   std::optional<Duration> listening;
   uint64_t missing = 0;  // one of the hosts whose recent card names a `missed` server; 0: none
+  FleetRates rates;      // of its hosts, against its own oscillator
 
-  void fields(auto& visit) { visit(sites, full, later(listening, missing)); }
+  void fields(auto& visit) { visit(sites, full, later(listening, missing, rates)); }
 };
 
 struct FleetRequest {

@@ -39,6 +39,15 @@ Spread spread_of(SiteId site, std::vector<uint32_t>& widths) {
   return spread;
 }
 
+// A host that seldom asks this server is counted by those that it knows better.
+void add_rate(const HostRate& host, FleetRates& rates) {
+  if (FleetRates::counts(host.to_this_server)) {
+    rates.range.widen_to(host.to_this_server);
+  } else if (!FleetRates::counts(host.to_servers)) {
+    rates.incomplete = true;
+  }
+}
+
 }  // namespace
 
 bool HostTable::Entry::note_run(const Sighting& sighting, Duration now) {
@@ -109,6 +118,7 @@ HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
                              widest_by_now(entry.last, verdict.age) >= card.limit()));
   troubles.add(Trouble::not_syncing, !card.syncing);
   troubles.add(Trouble::doubtful, card.doubtful);
+  troubles.add(Trouble::bad_oscillator, card.bad_oscillator);
   troubles.add(Trouble::old_key, entry.last.key < keys.sends_with || card.newest_key < keys.newest);
   troubles.add(Trouble::old_version, strverscmp(card.version.c_str(), version_.c_str()) < 0);
   return verdict;
@@ -160,7 +170,7 @@ Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
 }
 
 Spreads HostTable::answer_to(const AskSpreads& /*ask*/, Duration now) const {
-  return {spreads_.sites, spreads_.full, now - listens_from_, spreads_.missing};
+  return {spreads_.sites, spreads_.full, now - listens_from_, spreads_.missing, spreads_.rates};
 }
 
 std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
@@ -176,17 +186,22 @@ void HostTable::measure(Duration now) {
   std::map<SiteId, std::vector<uint32_t>> widths;
   slowest_poll_ = 0ns;
   uint64_t missing = 0;
+  FleetRates rates;
   for (const auto& [id, entry] : hosts_) {
     const Sighting& last = entry.last;
     slowest_poll_ = std::max<Duration>(slowest_poll_, last.card.poll_ms * 1ms);
     // A host with none to spare sends its cards here without a break.
     if (last.card.missed != 0 && now - entry.heard <= kCardPeriod + last.card.poll_ms * 1ms)
       missing = id;
-    if (!last.half_width || silent(last.card, now - entry.heard)) continue;
+    if (silent(last.card, now - entry.heard)) continue;
+    add_rate(last.rate, rates);
+    if (!last.half_width) continue;
     const Duration width = std::clamp<Duration>(*last.half_width, 0s, 1h);
     widths[last.site].push_back(std::chrono::ceil<std::chrono::microseconds>(width).count());
   }
-  spreads_ = {.full = turned_away_ && now - *turned_away_ < kSilentAfter, .missing = missing};
+  spreads_ = {.full = turned_away_ && now - *turned_away_ < kSilentAfter,
+              .missing = missing,
+              .rates = rates};
   for (auto& [site, all] : widths) spreads_.sites.push_back(spread_of(site, all));
   std::ranges::stable_sort(spreads_.sites, std::greater{}, &Spread::hosts);
   spreads_.sites.resize(std::min(spreads_.sites.size(), kMostSpreads));

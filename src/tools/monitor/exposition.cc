@@ -61,6 +61,22 @@ void Exposition::sample(const NamedParts& parts, Labels labels) {
   }
 }
 
+void add_oscillator(Exposition& out, const OscillatorRate& rate) {
+  out.gauge("oscillator_out_of_bound", "1 while its oscillator must be outside oscillator_ppm.",
+            rate.out_of_bound ? 1 : 0);
+  if (!rate.to_servers.measured() && !rate.to_wall.measured()) return;
+  const auto samples = [&](double (PpmRange::*figure)() const) {
+    for (const auto& [against, range] :
+         {std::pair{"servers", rate.to_servers}, std::pair{"wall_clock", rate.to_wall}}) {
+      if (range.measured()) out.sample({{"against", against}}, (range.*figure)());
+    }
+  };
+  out.begin_gauge("oscillator_rate_ppm", "By how much its oscillator outruns other clocks.");
+  samples(&PpmRange::center);
+  out.begin_gauge("oscillator_uncertainty_ppm", "How far that may be off.");
+  samples(&PpmRange::uncertainty);
+}
+
 void add_version_and_keys(Exposition& out, std::string_view version, const KeyStage& keys) {
   out.begin_gauge("version_info", "1, with the program's version as a label.");
   out.sample({{"version", version}}, 1);

@@ -41,6 +41,8 @@ class Exposition {
 
 // The same two metrics for a server and for an agent.
 void add_version_and_keys(Exposition& out, std::string_view version, const KeyStage& keys);
+// Likewise. A rate that isn't measured has no sample.
+void add_oscillator(Exposition& out, const OscillatorRate& rate);
 
 inline double in_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();

@@ -212,6 +212,7 @@ std::string server_metrics(const ServerSnapshot& snapshot, Duration age, const C
   if (snapshot.roster) add_verdicts(out, snapshot.status, *snapshot.roster);
   add_scopes(out, snapshot);
   add_utc(out, snapshot);
+  add_oscillator(out, snapshot.status.oscillator);
   if (census != nullptr && snapshot.roster) add_hosts(out, *census, *snapshot.roster);
   const ServerStatus& status = snapshot.status;
   out.gauge("uptime_seconds", "Since its counts began.", in_seconds(snapshot.uptime));

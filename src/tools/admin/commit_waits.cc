@@ -1,0 +1,147 @@
+#include "tools/admin/commit_waits.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "common/base/vectors.h"
+#include "common/time/delay.h"
+#include "protocol/cluster/silence.h"
+#include "tools/admin/view.h"
+
+namespace sc {
+namespace {
+
+Duration drift(Duration over, uint32_t ppm) { return scaled(over, ppm / 1e6); }
+
+// The longest among some sites. Nothing unless all are known.
+std::optional<Duration> longest_trip(const std::vector<std::string>& sites,
+                                     const Geography& geography) {
+  Duration longest{};
+  for (size_t a = 0; a < sites.size(); ++a) {
+    for (size_t b = 0; b < a; ++b) {
+      const SitePair* pair = geography.between(sites[a], sites[b]);
+      if (pair == nullptr) return std::nullopt;
+      longest = std::max(longest, pair->round_trip);
+    }
+  }
+  return longest;
+}
+
+// A pin is about the steerer's longest round trip old when it arrives, and serves until the next.
+Duration frame_age(const Settings& settings, Duration steering_trip) {
+  return drift(steering_trip + std::max(settings.frame_period, steering_trip) / 2,
+               settings.slew_ppm);
+}
+
+// Applications read the time of kDelay ago, so only the way from a sync to that instant counts in
+// full.
+Duration poll_age(const Settings& settings, Duration poll) {
+  return drift(std::max(poll / 2, kDelay), settings.oscillator_ppm) +
+         drift(std::max(poll / 4, poll / 2 - kDelay), settings.oscillator_ppm + settings.slew_ppm);
+}
+
+// A host keeps the second-best of its exchanges, each of which has drifted since. If jitter is
+// exponential and far over the drift d between two of them, that is late by the root of
+// 2 * 1.68 * jitter * d, where 1.68 is the median time to a Poisson process's second event.
+Duration host_hop(const Settings& settings, Duration poll, const LocalTrip& trip) {
+  const Duration jitter = std::max(trip.usual - trip.least, 0ns) / 2;
+  const Duration between = drift(poll / 2, 2 * settings.oscillator_ppm + settings.slew_ppm);
+  const Duration lucky{std::llround(std::sqrt(2 * 1.68 * (jitter / 1.0ns) * (between / 1.0ns)))};
+  return trip.least / 2 + std::min(jitter, lucky);
+}
+
+void add_scope(const Roster& roster, const Geography& geography, const Region* region,
+               SiteWaits& half_widths) {
+  if (!longest_trip(serving_sites(roster, region), geography)) return;
+  for (const auto& [site, share] : shares_of_distance(roster, geography, region))
+    half_widths[site][region != nullptr ? Scope::region : Scope::cluster] = share;
+}
+
+// Each set of sites that `anchor_sites` might name instead of what it does.
+std::vector<Region> favourites(const Roster& roster) {
+  const auto all = serving_sites(roster);
+  std::vector<Region> choices{{"", all}};
+  for (const Region& region : roster.settings.regions)
+    choices.push_back({region.name, serving_sites(roster, &region)});
+  for (const std::string& site : all) choices.push_back({site, {site}});
+  const Region present{"", roster.settings.anchor_sites};
+  const auto favoured = serving_sites(roster, &present);
+  std::set<std::vector<std::string>> seen{{}, favoured.empty() ? all : favoured};
+  std::erase_if(choices, [&](const Region& choice) { return !seen.insert(choice.sites).second; });
+  return choices;
+}
+
+void add_placements(Roster roster, const Geography& geography, Placement placement,
+                    std::vector<Placement>& all) {
+  placement.waits = estimate_waits(roster, geography);
+  all.push_back(placement);
+  if (!longest_trip(serving_sites(roster), geography)) return;
+  for (const Region& favoured : favourites(roster)) {
+    roster.settings.anchor_sites = favoured.sites;
+    placement.favoured = favoured;
+    placement.waits = estimate_waits(roster, geography);
+    all.push_back(placement);
+  }
+}
+
+// Returns the sites that lack coordinates for that.
+std::vector<Place> guess_floors(const Settings& settings, std::vector<SitePair>& pairs) {
+  std::set<std::string> unplaced;
+  for (SitePair& pair : pairs) {
+    if (pair.floor > 0ns) continue;
+    for (const std::string& site : {pair.site_a, pair.site_b}) {
+      if (std::ranges::count(settings.places, site, &Place::site) > 0) continue;
+      unplaced.insert(site);
+      pair.floor = scaled(pair.round_trip / 2, 1 / kUsualDelayPerFloor);
+    }
+  }
+  return mapped(unplaced, [](const std::string& site) { return Place{site}; });
+}
+
+}  // namespace
+
+SiteWaits estimate_waits(const Roster& roster, const Geography& geography) {
+  const Settings& settings = roster.settings;
+  SiteWaits waits;
+  for (const std::string& site : sites_of(roster)) waits[site] = {};
+  const auto serving = serving_sites(roster);
+  for (const std::string& site : serving)
+    waits[site][Scope::site] = geography.local_trip(site).least / 4;
+  add_scope(roster, geography, nullptr, waits);
+  for (const Region& region : settings.regions) add_scope(roster, geography, &region, waits);
+
+  const Duration poll = std::min(settings.host_poll, kLongestSilence);
+  const Duration cluster_trip = longest_trip(serving, geography).value_or(0ns);
+  for (auto& [site, scopes] : waits) {
+    const Duration host = host_hop(settings, poll, geography.local_trip(site)) +
+                          poll_age(settings, poll) + kReadMargin;
+    for (const Scope scope : kScopes) {
+      // A region's own round trips age its pins by under a thousandth of its geography.
+      const bool steered_afar = scope == Scope::cluster || settings.feature_level < kOwnScopesLevel;
+      if (auto& wait = scopes[scope])
+        wait = 2 * (*wait + frame_age(settings, steered_afar ? cluster_trip : 0ns) + host);
+    }
+  }
+  return waits;
+}
+
+std::vector<Placement> placements(const Roster& roster, const Geography& geography,
+                                  const std::vector<Place>& places) {
+  std::vector<Placement> all;
+  add_placements(roster, geography, {}, all);
+  Roster placed = roster;
+  Geography floored = geography;
+  Placement with_places{.places = places, .guessed = places.empty()};
+  if (with_places.guessed) {
+    with_places.places = guess_floors(roster.settings, floored.pairs);
+  } else {
+    // The first place of a site is the one that counts.
+    placed.settings.places.insert(placed.settings.places.begin(), places.begin(), places.end());
+    floored.pairs = expected_pairs(placed, geography.pairs);
+  }
+  if (!with_places.places.empty()) add_placements(placed, floored, with_places, all);
+  return all;
+}
+
+}  // namespace sc
