@@ -86,6 +86,20 @@ TEST_F(OwnScopes, ARestartKeepsASpanThatIsOnlyTheSites) {
   EXPECT_LT(widest(Scope::site), kHealthyWidth);
 }
 
+TEST_F(OwnScopes, ALowerEraIsTakenOnlyOnceTheLastCanNoLongerBeRead) {
+  const auto give = [&](uint64_t id) {
+    for (FakeServer& server : home()) server.own_eras[Scope::site] = Era{id, 100, 150, 3ms};
+  };
+  give(9);
+  run(2s);
+  give(5);
+  run(6s);
+  EXPECT_EQ(era_of(Scope::site), 9);
+  run(6s);
+  EXPECT_EQ(era_of(Scope::site), 5);
+  EXPECT_LT(widest(Scope::site), kHealthyWidth);
+}
+
 TEST_F(OwnScopes, ANewEraOfTheClusterLeavesTheSitesSpanAndOpensNoWindow) {
   cut();
   reboot_hosts();

@@ -154,6 +154,7 @@ TEST_F(Registering, NoScopeIsBornAfterARecoveryHasStruckItsVoters) {
 TEST_F(Registering, NoFirstFrameIsFreeWhileTheClustersPinsOfAScopeMayBeRead) {
   const auto regions = std::exchange(roster.settings.regions, {});
   table.inherits = true;
+  table.raised_in = epoch;
   revise();
   roster.settings.regions = regions;
   revise();
@@ -162,6 +163,31 @@ TEST_F(Registering, NoFirstFrameIsFreeWhileTheClustersPinsOfAScopeMayBeRead) {
     EXPECT_EQ(entry(name).birth.value().term, 0);
     EXPECT_EQ(entry(name).birth.value().half_width, frame.scope_offset);
   }
+}
+
+TEST_F(Registering, DisksFromTheStepGiveNoTieSinceTheScopesMayHaveParted) {
+  table.inherits = true;
+  table.raised_in = epoch;
+  epoch = resumed_in = 20;
+  revise();
+  revise({report("a")});
+  EXPECT_FALSE(entry("a").birth);
+  EXPECT_EQ(entry("a").floor.saved_horizon, frame.horizon);
+}
+
+TEST_F(Registering, ANameReturnsInALaterEraThanItsLast) {
+  revise();
+  const auto regions = std::exchange(roster.settings.regions, {});
+  revise();
+  ScopeReport last = report("r");
+  last.floor = {roster.settings.era(500), frame.horizon};
+  revise({last});
+  set_time(beyond_reads(frame.era, frame.horizon));
+  revise();
+  roster.settings.regions = regions;
+  revise();
+  revise({report("r")});
+  EXPECT_GT(entry("r").birth.value().first_era().id, 500);
 }
 
 TEST_F(Registering, ANameIsFreeOnlyOnceNoSpanOfItsLastScopeCanBeRead) {

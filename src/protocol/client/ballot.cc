@@ -81,7 +81,7 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
     if (reply.roster_version >= home_.roster_version || home_.precedes_roster_of(reply))
       trust_.on_newest(*directory);
   }
-  receipt.verdict = trust_.admit_scopes(reply, receipt.verdict, scopes_);
+  receipt.verdict = trust_.admit_scopes(reply, receipt.verdict, scopes_, received);
   Voter* voter = asked ? find_in(voters_, reply.nonce, &Voter::nonce) : nullptr;
   // A server of a nearer site may have taken over the address.
   if (voter != nullptr && reply.server == voter->who.server) {

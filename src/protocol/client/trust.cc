@@ -27,6 +27,7 @@ void Trust::resume(const HostMemory& memory, const PerScope<Era>& eras,
   rates_ = loosest_rates(eras);
   ready_ = eras != PerScope<Era>{};
   confirmed_ = now;
+  era_given_.all.fill(now);
   if (memory.disproved.site != 0) floors_ = {{memory.disproved, FloorTrial::lost()}};
 }
 
@@ -86,22 +87,26 @@ Verdict Trust::admit_cluster(const HostReply& reply) {
   return Verdict::used;
 }
 
-// A name that has been free may return in a lower era, as a new scope's.
 void Trust::on_scopes(const PerScope<ScopeId>& scopes) {
   for (const Scope scope : {Scope::region, Scope::site}) {
     if (std::exchange(ids_[scope], scopes[scope]) != scopes[scope]) eras_[scope] = {};
   }
 }
 
-Verdict Trust::admit_scopes(HostReply& reply, Verdict verdict, const PerScope<ScopeId>& scopes) {
+Verdict Trust::admit_scopes(HostReply& reply, Verdict verdict, const PerScope<ScopeId>& scopes,
+                            LocalTime now) {
   if (verdict != Verdict::used && !reply.own_scopes) return verdict;
   bool counts = false;
   for (const Scope scope : {Scope::region, Scope::site}) {
     if (!reply.gives(scope) || reply.times[scope].id != scopes[scope]) continue;
     const Era told = reply.era_of(scope);
-    if (told.id > era(scope).id) enter(scope, told);
-    if (told.id < era(scope).id) reply.times[scope] = {};
-    counts |= reply.gives(scope);
+    if (told.id < era(scope).id && era_given_[scope]) {
+      reply.times[scope] = {};
+      continue;
+    }
+    if (told.id != era(scope).id) enter(scope, told);
+    era_given_[scope] = now;
+    counts = true;
   }
   if (verdict == Verdict::used || !counts) return verdict;
   if (verdict == Verdict::old_era) reply.withdraw_cluster_time();
@@ -118,6 +123,11 @@ void Trust::expire(LocalTime now, Duration after) {
   if (memory_.saved_changes == 0 || !passed(after, confirmed_, now)) return;
   memory_.saved_changes = 0;
   ask_seeds_again();
+}
+
+void Trust::expire_era(Scope scope, LocalTime now, Duration after) {
+  auto& given = era_given_[scope];
+  if (memory_.own_scopes && given && passed(after, *given, now)) given.reset();
 }
 
 void Trust::compare(const Directory& directory, std::span<const Address> seeds) {

@@ -72,6 +72,9 @@ class Trust {
   // Forgets the saved changes if no server that holds them has replied for `after`, or a cluster
   // that was restored whole would never be believed. No span from before may still be readable.
   void expire(LocalTime now, Duration after);
+  // Lets an era of any number follow a site's or region's, if no server has given that one for
+  // `after`: servers that have lost their disks may not know it. No span of it may be readable.
+  void expire_era(Scope scope, LocalTime now, Duration after);
 
   // Rule 3. Until this holds, no time may be taken.
   bool ready() const { return ready_; }
@@ -106,7 +109,8 @@ class Trust {
   Verdict admit(HostReply& reply, ServerId asked, LocalTime now);
   // The same for a region and a site, once the reply's directory has said what `scopes` the host is
   // in. It takes out of the reply each answer that doesn't count.
-  Verdict admit_scopes(HostReply& reply, Verdict verdict, const PerScope<ScopeId>& scopes);
+  Verdict admit_scopes(HostReply& reply, Verdict verdict, const PerScope<ScopeId>& scopes,
+                       LocalTime now);
   // A directory puts the host in these. It forgets the era of any that it has left.
   void on_scopes(const PerScope<ScopeId>& scopes);
   HostReply what_a_stray_may_say(const HostReply& reply, ServerId asked) const;
@@ -128,7 +132,8 @@ class Trust {
 
   HostMemory memory_;
   PerScope<Era> eras_;
-  PerScope<ScopeId> ids_;  // of the scopes that those are of
+  PerScope<ScopeId> ids_;                         // of the scopes that those are of
+  PerScope<std::optional<LocalTime>> era_given_;  // when a server last did. Absent: it has expired
   Rates rates_;
   LocalTime confirmed_;  // when a server that is no stray last replied
   LocalTime inquired_;

@@ -56,8 +56,10 @@ ServerId outsider_for(const Wanted& scope, const Roster& roster, ServerId presen
 
 void change(Electorate& electorate, VoterList voters, Generation next) {
   if (voters == electorate.voters) return;
-  if (!electorate.joint())
-    electorate = {.old = electorate.voters, .old_since = electorate.generation};
+  if (!electorate.joint()) {
+    electorate.old = electorate.voters;
+    electorate.old_since = electorate.generation;
+  }
   electorate.generation = next;
   electorate.voters = std::move(voters);
 }
@@ -94,9 +96,8 @@ void give_up_voters(ScopeTable& table, const std::vector<ServerId>& down, Genera
     std::vector<ServerId> left = entry.electorate.old.all();
     if (std::erase_if(left, [&](ServerId voter) { return has(down, voter); }) == 0) continue;
     std::ranges::sort(left);
-    entry.floor_lost = true;
     entry.electorate.old = {std::move(left)};
-    entry.electorate.generation = entry.electorate.old_since = next;
+    entry.electorate.generation = entry.electorate.old_since = entry.electorate.given_up = next;
   }
 }
 

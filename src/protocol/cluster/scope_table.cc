@@ -25,6 +25,13 @@ void ScopeFloor::raise(const ScopeFloor& other) {
   if (other.saved_horizon > saved_horizon) lead = other.lead;
   saved_horizon = std::max(saved_horizon, other.saved_horizon);
   hold = std::max(hold, other.hold);
+  framed_in = std::max(framed_in, other.framed_in);
+}
+
+Era BirthTie::first_era() const {
+  Era first = era;
+  if (freed_era > era.id) first.id = freed_era + 1;
+  return first;
 }
 
 const ScopeEntry* ScopeTable::find(ScopeKey key) const {

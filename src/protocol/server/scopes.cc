@@ -67,6 +67,7 @@ void Scopes::on_message(ServerId from, const Join& join, Mail& out) {
   if (auto joined = seat.voter.on_join(join)) {
     if (from != self_) seat.unused_since.try_emplace(from, now_);
     joined->wall = wall_;
+    joined->runs_since = wall_ - now_.time_since_epoch();
     out.letters.push_back({from, *joined});
   } else {
     seat.awaits_disk = join;
@@ -80,7 +81,12 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   auto claimed = seat.voter.on_claim(claim, now_);
   if (!claimed) return false;
   claimed->wall = wall_;
-  if (now_ < seat.reader_until) claimed->reader = seat.reader;
+  const bool frameless = !claim.news || claim.counts != PerCount<uint64_t>{};
+  if (frameless && (seat.watcher || seat.keeps_time)) {
+    ScopeWatch watch{seat.watcher ? seat.watcher->watch(now_) : Watch{}};
+    watch.seen.keeps_time = seat.keeps_time;
+    claimed->watch = encode(watch);
+  }
   out.letters.push_back({from, *claimed});
   if (claimed->result == Claimed::Result::void_token) return false;
   seat.holder = {from, claim.bid, now_, claim.standby, claim.hosts_vouched};
@@ -88,17 +94,20 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   if (claimed->result == Claimed::Result::saving) seat.awaits_disk = claim;
   if (claim.news) {
     seat.anchors = claim.news->anchors;
-    if (std::exchange(seat.horizon, claim.news->horizon) != claim.news->horizon)
+    if (std::exchange(seat.horizon, claim.news->horizon) != claim.news->horizon) {
       seat.framed_at = now_;
+      seat.watcher.reset();
+    }
   }
   return true;
 }
 
-void Scopes::hear_reader(ScopeKey key, const Address& host, Duration within) {
+void Scopes::hear_host(ScopeKey key, const HostClaim& claim) {
   const auto seat = seats_.find(key);
-  if (seat == seats_.end()) return;
-  seat->second.reader = host;
-  seat->second.reader_until = std::max(seat->second.reader_until, now_ + within);
+  if (seat == seats_.end() || !roster_) return;
+  auto& watcher = seat->second.watcher;
+  if (!watcher) watcher.emplace(now_, roster_->settings.host_poll, /*new_cluster=*/false);
+  watcher->hear(claim, now_);
 }
 
 // To the rules, this is a restart on a disk that has lost its generation.
@@ -119,6 +128,12 @@ void Scopes::follow(const ClusterView& cluster) {
         seat = {.voter = {{.key = key, .floor = record.floor}, random_()}};
     }
   }
+  std::erase_if(seats_, [&](const auto& seat) {
+    const VoterRecord& record = seat.second.voter.record();
+    return cluster.latest && cluster.table->find(seat.first) == nullptr &&
+           record.electorate.ended() &&
+           beyond_reads(record.floor.era, record.floor.saved_horizon) <= cluster.frame->horizon;
+  });
   for (const ScopeEntry& entry : cluster.table->entries) {
     if (!seats_.contains(entry.key) && !has(entry.electorate.all(), self_) &&
         !(cluster.steers && entry.electorate.joint() && entry.electorate.voters.empty()))

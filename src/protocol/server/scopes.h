@@ -35,8 +35,9 @@ class Scopes {
   void on_word(const ScopeWord& word) {
     if (ScopeSteerer* steerer = steerer_of(word.key)) steerer->on_word(word);
   }
-  // That host can read in the scope, and will ask again `within`.
-  void hear_reader(ScopeKey key, const Address& host, Duration within);
+  // What a host holds in that scope, and whether this server has a readable span there.
+  void hear_host(ScopeKey key, const HostClaim& claim);
+  void set_keeps_time(ScopeKey key, bool keeps) { seat_of(key).keeps_time = keeps; }
   // The register that the generations came from was a stray's.
   void leave_history();
   // After each event. Returns what the cluster's steerer should hear.
@@ -74,8 +75,8 @@ class Scopes {
     std::optional<LocalTime> framed_at;                    // when that last had a new frame
     ClusterTime horizon;                                   // of that frame
     std::unique_ptr<ScopeSteerer> steerer;
-    Address reader;
-    LocalTime reader_until;
+    std::optional<quorum::Watcher> watcher;
+    bool keeps_time = false;
     LocalTime rests_until;
     LocalTime next_try = kNever;
   };

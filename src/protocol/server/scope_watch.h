@@ -1,0 +1,26 @@
+#pragma once
+
+// Who can still read a site's or region's time, and how far hosts have had it, as one voter sees
+// it. The scope's steerer pools these, and tests an operator's word against them as the cluster's
+// does.
+
+#include "common/wire/codec.h"
+#include "protocol/quorum/watch.h"
+
+namespace sc {
+
+struct ScopeWatch {
+  Watch seen{.listened = true};  // the steerer itself times the listening
+
+  // Of `Claimed::watch`, which may be empty.
+  static ScopeWatch read(ByteView bytes) {
+    return decode<ScopeWatch>(bytes).value_or(ScopeWatch{});
+  }
+
+  void fields(auto& visit) {
+    visit(seen.keeps_time, seen.readers, seen.readers_disagree, seen.era, seen.basis, later());
+  }
+  bool valid() const { return seen.valid(); }
+};
+
+}  // namespace sc
