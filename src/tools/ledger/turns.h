@@ -4,6 +4,8 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -20,11 +22,17 @@ void on_threads(unsigned workers, const auto& work) {
 class Turns {
  public:
   // Calls `step` after those of all lower numbers. So every number from 0 must be taken.
+  // A step that has to wait is made by the thread that frees it. Waking its own thread for it would
+  // put the scheduler's delay between every two steps.
   void take(uint64_t number, const auto& step) {
     std::unique_lock lock(mutex_);
-    passed_.wait(lock, [&] { return next_ == number; });
+    if (number != next_) {
+      waiting_.emplace(number, std::cref(step));
+      passed_.wait(lock, [&] { return next_ > number; });
+      return;
+    }
     step();
-    ++next_;
+    while (const auto freed = waiting_.extract(++next_)) freed.mapped()();
     lock.unlock();
     passed_.notify_all();
   }
@@ -33,6 +41,7 @@ class Turns {
   std::mutex mutex_;
   std::condition_variable passed_;
   uint64_t next_ = 0;
+  std::map<uint64_t, std::function<void()>> waiting_;
 };
 
 }  // namespace sc::ledger
