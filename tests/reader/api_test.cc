@@ -47,7 +47,7 @@ TEST(EdgeLines, LieOutsideTheChordAndHoldOnlyOnTheirTerms) {
   constexpr uint64_t kStart = UINT64_MAX - 5;
   const EdgeLines::Terms terms{8, 2, 5ms};
   EdgeLines lines;
-  lines.draw(kStart, terms, lines.version(), span(100, 200), span(1101, 1301));
+  lines.draw(kStart, terms, lines.version(), {}, span(100, 200), span(1101, 1301));
   const uint64_t version = lines.version();
   Span out;
   ASSERT_TRUE(lines.at(kStart + EdgeLines::kCycles / 2, terms, version, out));
@@ -57,7 +57,7 @@ TEST(EdgeLines, LieOutsideTheChordAndHoldOnlyOnTheirTerms) {
   for (const EdgeLines::Terms other :
        {EdgeLines::Terms{9, 2, 5ms}, {8, 3, 5ms}, {8, 2, 4ms}, {9, 3, 5ms}})
     EXPECT_FALSE(lines.at(kStart, other, version, out));
-  lines.draw(kStart, terms, version, span(0, 1), span(2, 3));
+  lines.draw(kStart, terms, version, {}, span(0, 1), span(2, 3));
   EXPECT_FALSE(lines.at(kStart, terms, version, out));
 }
 

@@ -1,6 +1,11 @@
 // Which timescale a handle reads, as its host's scopes and cluster change.
 
+#include <fcntl.h>
+#include <sys/mman.h>
+
 #include "fixture.h"
+#include "platform/os/fd.h"
+#include "platform/page/layout.h"
 
 namespace sc::test {
 namespace {
@@ -96,6 +101,46 @@ TEST_F(Scopes, ThatCallLeavesOutOneThatIsRefused) {
       EXPECT_EQ(all[0].timescale.scope, spanclk::Scope::region);
     }
   }
+}
+
+// Repeated calls are served from lines, and most rounds here fall within one tick of the coarse
+// clock.
+TEST_F(Scopes, ThatCallFollowsEachChangeAtOnceHoweverOftenItIsMade) {
+  const spanclk::Clock clock(page);
+  for (uint64_t round = 1; round <= 300; ++round) {
+    host.move_to(round % 3 == 0 ? "" : "jersey", fmt::format("site{}", round / 2));
+    host.leads[Scope::site] += 1s;
+    host.sync(0ns, 0ns, {round, 100, 150, 250ms});
+    for (int i = 0; i < 6; ++i) {
+      const Duration before = true_time().time_since_epoch();
+      const auto all = clock.read_all();
+      const Duration after = true_time().time_since_epoch();
+      ASSERT_EQ(all.size(), round % 3 == 0 ? 2 : 3);
+      for (const auto& [span, timescale] : all) {
+        const auto scope = static_cast<Scope>(timescale.scope);
+        ASSERT_EQ(timescale,
+                  (spanclk::TimescaleId{7, round, timescale.scope, host.scopes.ids[scope]}));
+        ASSERT_LE(span.earliest.time_since_epoch(), after + host.leads[scope]);
+        ASSERT_GE(span.latest.time_since_epoch(), before + host.leads[scope]);
+      }
+    }
+  }
+}
+
+// An agent writes the slots one by one, so a reader may find that only another scope's is new.
+TEST_F(Scopes, ThatCallSeesANewSlotThatIsNotTheHandlesOwn) {
+  const spanclk::Clock clock(page);
+  const Fd file(open(page.c_str(), O_RDWR | O_CLOEXEC));
+  void* bytes =
+      mmap(nullptr, sizeof(PageLayout), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  ASSERT_NE(bytes, MAP_FAILED);
+  for (int round = 0; round < 20; ++round) {
+    host.sync();
+    for (int i = 0; i < 6; ++i) EXPECT_EQ(clock.read_all().size(), 3);
+    static_cast<PageLayout*>(bytes)->second.site.store({});
+    EXPECT_EQ(clock.read_all().size(), 2);
+  }
+  munmap(bytes, sizeof(PageLayout));
 }
 
 TEST(Readings, AreComparedOnlyInOneTimescale) {

@@ -24,8 +24,16 @@ class EdgeLines {
     Duration limit{};
   };
 
+  // Whose time they are. All zeros say that the scope has no span, and the lines mean nothing.
+  struct Label {
+    uint64_t era = 0;
+    uint64_t scope_id = 0;
+  };
+
   // Load this before the cycle counter. 0: none have been drawn.
   uint64_t version() const { return version_.load(std::memory_order_acquire); }
+  // Load this between `version` and `at`, which then vouches for it.
+  Label label() const { return {get(era_), get(scope_id_)}; }
 
   // False unless they were drawn on these terms, reach to `cycles`, and are still at `version`.
   [[gnu::always_inline]] bool at(uint64_t cycles, const Terms& terms, uint64_t version,
@@ -45,7 +53,7 @@ class EdgeLines {
   // The upper line is raised by 1 ns, because `at` rounds down.
   // They are used for `reach` cycles at most.
   // It does nothing if another thread has drawn since `version`.
-  void draw(uint64_t start, const Terms& terms, uint64_t version, const Span& first,
+  void draw(uint64_t start, const Terms& terms, uint64_t version, Label label, const Span& first,
             const Span& last, uint64_t reach = kCycles) {
     if (version % 2 != 0 || !version_.compare_exchange_strong(version, version + 1)) return;
     set(edition_, terms.edition);
@@ -57,6 +65,8 @@ class EdgeLines {
     set(earliest_.rise, (last.earliest - first.earliest).count());
     set(latest_.from, first.latest.time_since_epoch().count() + 1);
     set(latest_.rise, (last.latest - first.latest).count());
+    set(era_, label.era);
+    set(scope_id_, label.scope_id);
     set(version_, version + 2);
   }
 
@@ -79,6 +89,8 @@ class EdgeLines {
   Word reach_ = 0;
   Line earliest_;
   Line latest_;
+  Word era_ = 0;
+  Word scope_id_ = 0;
 };
 
 }  // namespace sc

@@ -187,7 +187,9 @@ std::optional<SlotSpans> Reader::spans_at(LocalTime counter, const Attachment& a
 }
 
 // Lets `read_cycles` serve the rest of this edition, if the agent vouches for the clock source.
-void Reader::draw_lines(Attachment& attachment, const SlotCopy& copy, uint64_t edition) const {
+// An `id` of 0 stands for a scope with no span, and `copy` is then the handle's own.
+void Reader::draw_lines(EdgeLines& lines, const Attachment& attachment, const SlotCopy& copy,
+                        ScopeId id, uint64_t edition) const {
   // Longer, and the thread was held up between the clocks, which would blur the lines.
   constexpr Duration kLongestPause = 250ns;
   // A live agent moves the baseline once a second, or at each round if those are slower.
@@ -196,10 +198,14 @@ void Reader::draw_lines(Attachment& attachment, const SlotCopy& copy, uint64_t e
   if (!attachment.page.counter_is_cycles()) return;
   const Slot& slot = copy.record.slot;
   const EdgeLines::Terms terms{edition, slot.baseline.reading.markers.vm, limit_.load()};
-  const uint64_t version = attachment.lines.version();
+  const uint64_t version = lines.version();
   Span drawn;
   // Drawing again what another thread has drawn would send all readers here once more.
-  if (attachment.lines.at(cycles_in_order(), terms, version, drawn)) return;
+  if (lines.at(cycles_in_order(), terms, version, drawn)) return;
+  if (id == 0) {
+    lines.draw(cycles_in_order(), terms, version, {}, {}, {});
+    return;
+  }
 
   const uint64_t before = cycles_in_order();
   const LocalTime counter{attachment.source.machine().counter()};
@@ -228,8 +234,8 @@ void Reader::draw_lines(Attachment& attachment, const SlotCopy& copy, uint64_t e
   const SlotRead from = within_limit(first->both(), limit);
   const SlotRead to = within_limit(end, limit);
   if (from.refusal == Refusal::none && to.refusal == Refusal::none)
-    attachment.lines.draw(before + cycles_paused / 2, terms, version, from.span, to.span,
-                          straight ? EdgeLines::kCycles : EdgeLines::kCycles / 32);
+    lines.draw(before + cycles_paused / 2, terms, version, {slot.era.id, id}, from.span, to.span,
+               straight ? EdgeLines::kCycles : EdgeLines::kCycles / 32);
 }
 
 // Reads the counter and the witness, and learns from the coarse wall clock that there was no
@@ -260,7 +266,7 @@ int Reader::read_both_clocks(Span& out, uint64_t& edition) {
   if (!seen || !span_at(seen->counter, *attachment, copy, out)) return read_in_full(out, edition);
   edition = seen->edition;
   // Not at the first read of an edition, which on a host that reads little is the only one.
-  if (!seen->first) draw_lines(*attachment, copy, edition);
+  if (!seen->first) draw_lines(attachment->lines, *attachment, copy, choice_.id(), edition);
   return SPANCLOCK_OK;
 }
 
@@ -343,7 +349,35 @@ int Reader::read_named(spanclock_reading& out) {
   }
 }
 
+inline bool Reader::read_all_cycles(const Attachment& attachment,
+                                    PerScope<spanclock_reading>& out) const {
+  if (attachment.lines.version() == 0) return false;
+  const Scope own = scope();
+  const auto lines_of = [&](Scope kind) -> const EdgeLines& {
+    return kind == own ? attachment.lines : attachment.other_lines[kind];
+  };
+  PerScope<uint64_t> versions;
+  for (const Scope kind : kScopes) versions[kind] = lines_of(kind).version();
+  const uint64_t generation = Look(*attachment.slot).generation();
+  const uint64_t generations = attachment.page.sum_of_generations();
+  const uint64_t now = cycles_in_order();
+  const uint64_t edition = system_clock(CLOCK_REALTIME_COARSE).count() + generation;
+  EdgeLines::Terms terms{0, attachment.source.vm_marker(), limit_.load(std::memory_order_relaxed)};
+  for (const Scope kind : kScopes) {
+    terms.edition = kind == own ? edition : edition + generations;
+    const auto [era, id] = lines_of(kind).label();
+    Span span;
+    if (!lines_of(kind).at(now, terms, versions[kind], span)) return false;
+    if (id != 0) out[kind] = {to_c(span), {choice_.cluster(), era, static_cast<uint8_t>(kind), id}};
+  }
+  return true;
+}
+
 int Reader::read_all(PerScope<spanclock_reading>& out) try {
+  const Attachment* attachment = attachment_.load(std::memory_order_acquire);
+  if (attachment != nullptr && read_all_cycles(*attachment, out)) [[likely]]
+    return SPANCLOCK_OK;
+  out = {};
   const ChecksThrow in_library;
   if (const int error = read_named(out[scope()]); error != SPANCLOCK_OK || fake_) return error;
   for (;;)
@@ -355,6 +389,8 @@ int Reader::read_all(PerScope<spanclock_reading>& out) try {
 std::optional<int> Reader::read_others(PerScope<spanclock_reading>& out) {
   const ClockMemory::Version memory = memory_.version();
   Attachment& attachment = *attachment_.load(std::memory_order_acquire);
+  // Before the records, so that lines drawn from newer ones match no later read.
+  const uint64_t generations = attachment.page.sum_of_generations();
   const auto scopes = attachment.page.scopes();
   if (!scopes) return error_of(scopes.error());
   if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
@@ -366,19 +402,32 @@ std::optional<int> Reader::read_others(PerScope<spanclock_reading>& out) {
   const PageView::Loaded checked = seen ? PageView::Loaded{own} : attachment.page.load(scope());
   if (!seen && !checked.intact) return SPANCLOCK_ERR_BAD_PAGE;
   const Slot& own_slot = checked.record.slot;
+  // The others' lines are of use only beside the handle's own.
+  Span own_span;
+  uint64_t edition = 0;
+  const bool draws = seen && read_cycles(attachment, own_span, edition);
+  const auto draw = [&](Scope kind, const SlotCopy& copy, ScopeId id) {
+    if (draws)
+      draw_lines(attachment.other_lines[kind], attachment, copy, id, seen->edition + generations);
+  };
   for (const Scope kind : kScopes) {
-    if (kind == scope() || scopes->id(kind) == 0) continue;
-    const PageView::Loaded loaded = attachment.page.load(kind);
+    if (kind == scope()) continue;
+    const PageView::Loaded loaded =
+        scopes->id(kind) != 0 ? attachment.page.load(kind) : PageView::Loaded{};
     const SlotRecord& record = loaded.record;
     if (record.scope_key != scopes->key(kind) || record.clock_key != attachment.clock_key ||
-        record.slot.era.id == 0 || !loaded.intact)
+        record.slot.era.id == 0 || !loaded.intact) {
+      draw(kind, own, 0);
       continue;
+    }
     SlotRead other;
     if (!seen || record.slot.baseline.oscillator != own_slot.baseline.oscillator ||
         !span_at(seen->counter, attachment, loaded, other.span)) {
       const auto in_full = read_record(memory, attachment, loaded, own_slot);
       if (!in_full) return std::nullopt;
       other = in_full->result;
+    } else {
+      draw(kind, loaded, scopes->id(kind));
     }
     if (other.refusal != Refusal::none) continue;
     out[kind] = {

@@ -84,6 +84,9 @@ class Reader {
     // Drawn only where the counter is the cycle counter, scaled, so that reading one is reading
     // both.
     EdgeLines lines;
+    // The same for the other scopes. Their edition is that of `lines` plus the page's
+    // `sum_of_generations`.
+    PerScope<EdgeLines> other_lines;
   };
 
   // An intact slot of the handle's scope, and an attachment with the clocks that it was made on.
@@ -97,6 +100,9 @@ class Reader {
   [[gnu::noinline]] int read_both_clocks(Span& out, uint64_t& edition);
   int read_in_full(Span& out, uint64_t& edition);
 
+  // As `read_cycles`, for `read_all`.
+  bool read_all_cycles(const Attachment& attachment, PerScope<spanclock_reading>& out) const;
+
   struct Glance {
     LocalTime counter;
     uint64_t edition = 0;
@@ -109,7 +115,8 @@ class Reader {
                                            const SlotCopy& copy);
   bool span_at(LocalTime counter, const Attachment& attachment, const SlotCopy& copy,
                Span& out) const;
-  void draw_lines(Attachment& attachment, const SlotCopy& copy, uint64_t edition) const;
+  void draw_lines(EdgeLines& lines, const Attachment& attachment, const SlotCopy& copy, ScopeId id,
+                  uint64_t edition) const;
   bool confirm(const Attachment& attachment, const SlotCopy& copy, LocalTime counter,
                Duration coarse_wall) const;
   struct Checked {

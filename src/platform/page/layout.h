@@ -214,6 +214,13 @@ class PageView {
   const Twin<SlotRecord>& slot(Scope scope) const {
     return *file_->at<const Twin<SlotRecord>>(kSlotOffsets[scope]);
   }
+  // It rises whenever a slot or the record of the scopes is written.
+  uint64_t sum_of_generations() const {
+    uint64_t sum =
+        Twin<ScopesRecord>::Look(file_->at<const PageLayout>()->second.scopes).generation();
+    for (const Scope scope : kScopes) sum += Twin<SlotRecord>::Look(slot(scope)).generation();
+    return sum;
+  }
   // It is of one generation if `look`, at that scope's slot, is current afterwards.
   SlotCopy copy(Scope scope, Twin<SlotRecord>::Look look) const {
     const SecondPart& second = file_->at<const PageLayout>()->second;
