@@ -1,11 +1,15 @@
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import spanclock.Clock;
+import spanclock.Id;
+import spanclock.Scope;
+import spanclock.Timescale;
 
 /** Times the jar. tests/bindings/run.py starts a cluster for it. */
 public final class JavaBench {
-  static final int CALLS = 200_000;
+  static final int CALLS = 100_000;
   static long sink;
 
   /** The median of several rounds, the first of which warm the compiler up. */
@@ -33,6 +37,21 @@ public final class JavaBench {
       time("`watermark`", writer::watermark);
       time("`nextIds`, for 1", () -> { clock.nextIds(pair); return pair[0]; });
       time("`nextIds`, for 16", () -> { clock.nextIds(batch); return batch[0]; });
+      Id id = clock.nextId();
+      String text = id.toString();
+      Timescale timescale = clock.read().timescale();
+      time("`nowMonotonic`", () -> clock.nowMonotonic().latestNs());
+      time("`nextIdSpan`", () -> clock.nextIdSpan().span().latestNs());
+      time("`read`", () -> clock.read().timescale().scope().ordinal());
+      time("`readAll`", () -> clock.readAll().size());
+      time("`untilPastNs`", () -> clock.untilPastNs(0));
+      time("`waitPast`, already past", () -> { clock.waitPast(0, Duration.ofSeconds(1)); return 0; });
+      time("`doubtful`", () -> clock.doubtful().hashCode());
+      time("`scopeName`", () -> clock.scopeName(Scope.SITE).length());
+      time("`Id.toString`", () -> id.toString().length());
+      time("`Id.parse`", () -> Id.parse(text).timeNs());
+      time("`Id.toUuid`", () -> id.toUuid().hashCode());
+      time("`Timescale.toString`", () -> timescale.toString().length());
     }
   }
 }

@@ -2,22 +2,29 @@
 package main
 
 import (
+	"context"
 	"fmt"
-	"testing"
+	"sort"
 	"time"
 
 	spanclock "spanclock.example/spanclock.git/bindings/go"
 )
 
+// row prints the median of several rounds.
 func row(name string, call func() error) {
-	result := testing.Benchmark(func(b *testing.B) {
-		for i := 0; i < b.N; i++ {
+	const calls = 100_000
+	rounds := make([]int, 21)
+	for round := range rounds {
+		start := time.Now()
+		for i := 0; i < calls; i++ {
 			if err := call(); err != nil {
 				panic(err)
 			}
 		}
-	})
-	fmt.Printf("| Go | %s | %d |\n", name, result.NsPerOp())
+		rounds[round] = int(time.Since(start) / calls)
+	}
+	sort.Ints(rounds)
+	fmt.Printf("| Go | %s | %d |\n", name, rounds[len(rounds)/2])
 }
 
 func main() {
@@ -37,4 +44,18 @@ func main() {
 	row("`Begin` and `End`", func() error { id, _, _ := writer.Begin(0); return writer.End(id) })
 	row("`Watermark`", func() error { _, err := writer.Watermark(); return err })
 	row("`Fill`, for 16", func() error { return ids.Fill(batch) })
+	id, text := batch[0], []byte(batch[0].String())
+	var reading spanclock.Reading
+	row("`NowMonotonic`", func() error { _, err := clock.NowMonotonic(); return err })
+	row("`NextSpan`", func() error { _, _, err := ids.NextSpan(); return err })
+	row("`Read`", func() (err error) { reading, err = clock.Read(); return err })
+	row("`ReadAll`", func() error { _, err := clock.ReadAll(); return err })
+	row("`UntilPast`", func() error { _, err := clock.UntilPast(0); return err })
+	row("`WaitPast`, already past", func() error { return clock.WaitPast(context.Background(), 0) })
+	row("`Doubtful`", func() error { _, _, err := clock.Doubtful(); return err })
+	row("`ScopeName`", func() error { _, err := clock.ScopeName(spanclock.Site); return err })
+	row("`ID.MarshalText`", func() error { _, err := id.MarshalText(); return err })
+	row("`ID.UnmarshalText`", func() error { return id.UnmarshalText(text) })
+	row("`ID.UUID`", func() error { _, err := id.UUID(); return err })
+	row("`Timescale.String`", func() error { _ = reading.Timescale.String(); return nil })
 }

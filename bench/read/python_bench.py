@@ -4,24 +4,29 @@ import os
 import statistics
 import time
 import timeit
-from typing import Callable
 
 import spanclock
+
+# As text, because a function around one would add a call of its own.
+CALLS = [
+    "time.time_ns()", "clock.now()", "clock.now_utc()", "clock.next_id()", "clock.next_ids(16)",
+    "writer.end(writer.begin())", "writer.watermark()",
+    "clock.now_monotonic()", "clock.next_id_span()", "clock.read()", "clock.read_all()",
+    "clock.until_past_ns(0)", "clock.wait_past(0)", "clock.doubtful()",
+    "clock.scope_name(spanclock.Scope.SITE)", "str(id)", "spanclock.Id.from_text(text)",
+    "id.uuid()", "remote.now()"]
 
 
 def main() -> None:
     clock = spanclock.Clock()
-    remote = spanclock.RemoteClock(os.environ["AGENT_CONFIG"])
-    writer = spanclock.Writer(clock)
-    calls: list[tuple[str, Callable[[], object], int]] = [
-        ("time.time_ns", time.time_ns, 200_000), ("now", clock.now, 200_000),
-        ("now_utc", clock.now_utc, 200_000),
-        ("begin` and `end", lambda: writer.end(writer.begin()), 200_000),
-        ("watermark", writer.watermark, 200_000),
-        ("next_id", clock.next_id, 200_000), ("RemoteClock.now", remote.now, 200)]
-    for name, call, count in calls:
-        seconds = statistics.median(timeit.repeat(call, number=count, repeat=9))
-        print(f"| Python | `{name}` | {seconds / count * 1e9:.0f} |")
+    stamp = clock.next_id()
+    names = {"time": time, "spanclock": spanclock, "clock": clock, "id": stamp, "text": str(stamp),
+             "writer": spanclock.Writer(clock),
+             "remote": spanclock.RemoteClock(os.environ["AGENT_CONFIG"])}
+    for call in CALLS:
+        count = 200 if call.startswith("remote") else 40_000
+        seconds = statistics.median(timeit.repeat(call, number=count, repeat=9, globals=names))
+        print(f"| Python | `{call}` | {seconds / count * 1e9:.0f} |")
 
 
 if __name__ == "__main__":

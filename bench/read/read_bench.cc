@@ -65,6 +65,27 @@ int watermark(spanclock* clock, int64_t* out) {
 using Readings = std::array<spanclock_reading, SPANCLOCK_SCOPES>;
 int read_all(spanclock* clock, Readings* out) { return spanclock_read_all(clock, out->data()); }
 
+using Text = std::array<char, SPANCLOCK_NAME_SIZE>;
+using Uuid = std::array<uint8_t, SPANCLOCK_UUID_SIZE>;
+constexpr spanclock_id kId{1'800'000'000'123'456'789, 0x12'3456'789a'bcde};
+int id_to_text(spanclock* /*clock*/, Text* out) { return spanclock_id_to_text(kId, out->data()); }
+int id_from_text(spanclock* /*clock*/, spanclock_id* out) {
+  return spanclock_id_from_text("2027-01-15T08:00:00.123456789Z-123456789abcde", out);
+}
+int id_to_uuid(spanclock* /*clock*/, Uuid* out) { return spanclock_id_to_uuid(kId, out->data()); }
+int timescale_to_text(spanclock* /*clock*/, Text* out) {
+  const spanclock_timescale site{~kId.unique, 1'800'000'000'000'001, SPANCLOCK_SCOPE_SITE,
+                                 ~kId.unique};
+  return spanclock_timescale_to_text(&site, out->data());
+}
+int scope_name(spanclock* clock, Text* out) {
+  return spanclock_scope_name(clock, SPANCLOCK_SCOPE_SITE, out->data());
+}
+int until_past(spanclock* clock, int64_t* out) { return spanclock_until_past(clock, 0, out); }
+int wait_past(spanclock* clock, spanclock_span* /*out*/) {
+  return spanclock_wait_past(clock, 0, std::nano::den);
+}
+
 // All threads share the handle. Rounds of clock_gettime and of the read alternate.
 template <auto Read, class Result = spanclock_span>
 void time_reads(const char* what, const spanclk::Clock& clock, int threads) {
@@ -140,6 +161,14 @@ void reads(const TempFolder& folder) {
   time_reads<spanclock_read, spanclock_reading>("`spanclock_read`", clock, 1);
   time_reads<spanclock_now_utc, spanclock_utc>("`spanclock_now_utc`", clock, 1);
   time_reads<read_all, Readings>("`spanclock_read_all`, for three scopes", clock, 1);
+  time_reads<until_past, int64_t>("`spanclock_until_past`", clock, 1);
+  time_reads<wait_past>("`spanclock_wait_past`, already past", clock, 1);
+  time_reads<spanclock_doubtful, spanclock_doubt>("`spanclock_doubtful`", clock, 1);
+  time_reads<scope_name, Text>("`spanclock_scope_name`", clock, 1);
+  time_reads<id_to_text, Text>("`spanclock_id_to_text`", clock, 1);
+  time_reads<id_from_text, spanclock_id>("`spanclock_id_from_text`", clock, 1);
+  time_reads<id_to_uuid, Uuid>("`spanclock_id_to_uuid`", clock, 1);
+  time_reads<timescale_to_text, Text>("`spanclock_timescale_to_text`", clock, 1);
   time_reads<spanclock_now>("`spanclock_now` on a software clock",
                             spanclk::Clock(folder / "software"), 1);
   time_rare("`spanclock_now`", [&] { clock.now(); });

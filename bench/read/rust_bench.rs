@@ -2,7 +2,7 @@
 
 use std::time::{Instant, SystemTime};
 
-use spanclock::{Clock, Id};
+use spanclock::{Clock, Id, Scope};
 
 /// The median of several rounds. The calls are foreign, so none can be optimized away.
 fn time<T>(name: &str, mut call: impl FnMut() -> T) {
@@ -27,5 +27,19 @@ fn main() -> Result<(), spanclock::Error> {
     let writer = spanclock::Writer::new(&clock)?;
     time("`begin` and `end`", || writer.end(writer.begin().unwrap()).unwrap());
     time("`watermark`", || writer.watermark().unwrap());
+    let (id, timescale) = (clock.next_id()?, clock.read()?.timescale);
+    let text = id.to_string();
+    time("`now_monotonic`", || clock.now_monotonic().unwrap());
+    time("`next_id_span`", || clock.next_id_span().unwrap());
+    time("`read`", || clock.read().unwrap());
+    time("`read_all`", || clock.read_all().unwrap());
+    time("`until_past`", || clock.until_past(0).unwrap());
+    time("`wait_past`, already past", || clock.wait_past(0, None).unwrap());
+    time("`doubtful`", || clock.doubtful().unwrap());
+    time("`scope_name`", || clock.scope_name(Scope::Site).unwrap());
+    time("`Id::to_string`", || id.to_string());
+    time("`Id::from_str`", || text.parse::<Id>().unwrap());
+    time("`Id::to_uuid`", || id.to_uuid());
+    time("`Timescale::to_string`", || timescale.to_string());
     Ok(())
 }

@@ -1,6 +1,6 @@
 // The C interface for reads from the page. No C++ type or exception crosses it.
 
-#include <fmt/core.h>
+#include <fmt/compile.h>
 
 #include <filesystem>
 #include <memory>
@@ -128,13 +128,12 @@ spanclock_order spanclock_compare_readings(const spanclock_reading* a, const spa
 int spanclock_timescale_to_text(const spanclock_timescale* timescale, char* out) {
   if (timescale == nullptr || out == nullptr || timescale->scope >= SPANCLOCK_SCOPES)
     return SPANCLOCK_ERR_ARGUMENT;
-  char* end = fmt::format_to(out, "{:016x}/{}/", timescale->cluster, timescale->era);
+  char* end = fmt::format_to(out, FMT_COMPILE("{:016x}/{}/"), timescale->cluster, timescale->era);
   if (timescale->scope == SPANCLOCK_SCOPE_CLUSTER) {
-    end = fmt::format_to(end, "{}",
-                         timescale->scope_id == sc::FakeClock::kScopeId ? "fake" : "cluster");
+    end = stpcpy(end, timescale->scope_id == sc::FakeClock::kScopeId ? "fake" : "cluster");
   } else {
     const char* kind = timescale->scope == SPANCLOCK_SCOPE_SITE ? "site" : "region";
-    end = fmt::format_to(end, "{}:{:016x}", kind, timescale->scope_id);
+    end = fmt::format_to(end, FMT_COMPILE("{}:{:016x}"), kind, timescale->scope_id);
   }
   *end = '\0';
   return SPANCLOCK_OK;
