@@ -4,19 +4,26 @@
 #define Py_LIMITED_API 0x03090000 /* NOLINT(readability-identifier-naming): Python's name */
 #include <Python.h>
 #include <spanclock/spanclock.h>
+#include <string.h>
 
 static const char kClock[] = "spanclock.Clock";
 static const char kQueue[] = "spanclock.Queue";
-static const char kWriter[] = "spanclock.Writer";
 static const char kRemote[] = "spanclock.RemoteClock";
 
-/* From `bind`: two named tuples, the function that makes an exception from a code and a text, and
- * the constructor of plain tuples. Each interpreter has its own. */
+/* Each interpreter has its own. */
 typedef struct {
+  /* From `bind`: four named tuples, the members of Scope, the function that makes an exception from
+   * a code and a text, and the constructor of plain tuples. */
   PyObject* span_class;
   PyObject* id_class;
+  PyObject* utc_class;
+  PyObject* reading_class;
+  PyObject* scopes[SPANCLOCK_SCOPES];
   PyObject* make_error;
   newfunc new_tuple;
+  /* The last timescale that was read in each scope, and its text. */
+  spanclock_timescale timescales[SPANCLOCK_SCOPES];
+  PyObject* texts[SPANCLOCK_SCOPES];
 } State;
 
 static State* state_of(PyObject* module) { return PyModule_GetState(module); }
@@ -32,18 +39,23 @@ static PyObject* raise_error(PyObject* module, int error) {
   return raise_with(module, error, spanclock_strerror(error));
 }
 
-/* A named tuple of two numbers, whose references it takes. This spares the class's own constructor,
- * which is Python code. */
-static PyObject* pair(PyObject* module, PyObject* type, PyObject* first, PyObject* second) {
-  PyObject* items = first != NULL && second != NULL ? PyTuple_Pack(2, first, second) : NULL;
+/* A named tuple from a plain one, whose reference it takes. This spares the class's own
+ * constructor, which is Python code. */
+static PyObject* named_tuple(PyObject* module, PyObject* type, PyObject* items) {
   PyObject* arguments = items != NULL ? PyTuple_Pack(1, items) : NULL;
   PyObject* result =
       arguments != NULL ? state_of(module)->new_tuple((PyTypeObject*)type, arguments, NULL) : NULL;
   Py_XDECREF(arguments);
   Py_XDECREF(items);
+  return result;
+}
+
+/* The same, from two numbers. */
+static PyObject* pair(PyObject* module, PyObject* type, PyObject* first, PyObject* second) {
+  PyObject* items = first != NULL && second != NULL ? PyTuple_Pack(2, first, second) : NULL;
   Py_XDECREF(first);
   Py_XDECREF(second);
-  return result;
+  return named_tuple(module, type, items);
 }
 
 static PyObject* span_or_raise(PyObject* module, int error, const spanclock_span* span) {
@@ -77,14 +89,13 @@ static int to_path(PyObject* argument, char** path) {
 static PyObject* bind(PyObject* module, PyObject* arguments) {
   State fresh = {0};
   PyTypeObject* plain = NULL;
-  if (!PyArg_ParseTuple(arguments, "OOOO", &fresh.span_class, &fresh.id_class, &fresh.make_error,
-                        &plain))
+  if (!PyArg_ParseTuple(arguments, "OOOO(OOO)OO", &fresh.span_class, &fresh.id_class,
+                        &fresh.utc_class, &fresh.reading_class, &fresh.scopes[0], &fresh.scopes[1],
+                        &fresh.scopes[2], &fresh.make_error, &plain))
     return NULL;
   fresh.new_tuple = (newfunc)PyType_GetSlot(plain, Py_tp_new);
-  Py_INCREF(fresh.span_class);
-  Py_INCREF(fresh.id_class);
-  Py_INCREF(fresh.make_error);
-  *state_of(module) = fresh; /* for good, since calls may come until the interpreter ends */
+  Py_INCREF(arguments); /* for good, since calls may come until the interpreter ends */
+  *state_of(module) = fresh;
   Py_RETURN_NONE;
 }
 
@@ -116,7 +127,8 @@ static PyObject* now_monotonic(PyObject* module, PyObject* handle) {
 
 static PyObject* utc_or_raise(PyObject* module, int error, const spanclock_utc* utc) {
   if (error != SPANCLOCK_OK) return raise_error(module, error);
-  return Py_BuildValue("LL", (long long)utc->earliest_ns, (long long)utc->latest_ns);
+  return pair(module, state_of(module)->utc_class, PyLong_FromLongLong(utc->earliest_ns),
+              PyLong_FromLongLong(utc->latest_ns));
 }
 
 static PyObject* now_utc(PyObject* module, PyObject* handle) {
@@ -208,14 +220,27 @@ static PyObject* id_from_uuid(PyObject* module, PyObject* bytes) {
   return id_or_raise(module, spanclock_id_from_uuid((const uint8_t*)uuid, &id), &id);
 }
 
-/* As (span, scope, timescale), where the last is text. None if the reading is absent. */
+static PyObject* text_of(State* state, const spanclock_timescale* timescale) {
+  const size_t scope = timescale->scope;
+  if (state->texts[scope] == NULL ||
+      memcmp(timescale, &state->timescales[scope], sizeof *timescale) != 0) {
+    char text[SPANCLOCK_NAME_SIZE];
+    spanclock_timescale_to_text(timescale, text);
+    Py_XDECREF(state->texts[scope]);
+    state->texts[scope] = PyUnicode_FromString(text);
+    state->timescales[scope] = *timescale;
+  }
+  Py_XINCREF(state->texts[scope]);
+  return state->texts[scope];
+}
+
 static PyObject* reading_or_raise(PyObject* module, int error, const spanclock_reading* reading) {
-  char text[SPANCLOCK_NAME_SIZE];
   if (error != SPANCLOCK_OK) return raise_error(module, error);
-  if (reading->timescale.scope_id == 0) Py_RETURN_NONE;
-  spanclock_timescale_to_text(&reading->timescale, text);
-  return Py_BuildValue("Nis", span_or_raise(module, error, &reading->span),
-                       (int)reading->timescale.scope, text);
+  State* state = state_of(module);
+  return named_tuple(
+      module, state->reading_class,
+      Py_BuildValue("NON", span_or_raise(module, error, &reading->span),
+                    state->scopes[reading->timescale.scope], text_of(state, &reading->timescale)));
 }
 
 static PyObject* read_named(PyObject* module, PyObject* handle) {
@@ -230,9 +255,15 @@ static PyObject* read_all(PyObject* module, PyObject* handle) {
   spanclock_reading all[SPANCLOCK_SCOPES];
   const int error = spanclock_read_all(clock, all);
   if (error != SPANCLOCK_OK) return raise_error(module, error);
-  return Py_BuildValue("NNN", reading_or_raise(module, error, &all[0]),
-                       reading_or_raise(module, error, &all[1]),
-                       reading_or_raise(module, error, &all[2]));
+  PyObject* by_scope = PyDict_New();
+  for (size_t scope = 0; by_scope != NULL && scope < SPANCLOCK_SCOPES; ++scope) {
+    if (all[scope].timescale.scope_id == 0) continue;
+    PyObject* reading = reading_or_raise(module, error, &all[scope]);
+    if (reading == NULL || PyDict_SetItem(by_scope, state_of(module)->scopes[scope], reading) != 0)
+      Py_CLEAR(by_scope);
+    Py_XDECREF(reading);
+  }
+  return by_scope;
 }
 
 static PyObject* scope_name(PyObject* module, PyObject* arguments) {
@@ -345,53 +376,121 @@ static PyObject* doubtful(PyObject* module, PyObject* handle) {
   return Py_BuildValue("KN", (unsigned long long)doubt.count, window);
 }
 
-/* A writer's capsule holds a reference to its clock's. */
-static void close_writer(PyObject* capsule) {
-  spanclock_writer_close(unwrap(capsule, kWriter));
-  Py_DecRef(PyCapsule_GetContext(capsule));
+/* A writer is a class and no capsule, because a method in Python around `end` would cost more than
+ * the call. No call lets go of the GIL, so none can run beside `close`. */
+typedef struct {
+  PyObject base;
+  PyObject* module;
+  PyObject* clock;
+  spanclock_writer* handle; /* null unless it is open */
+} Writer;
+
+static Writer* if_open(PyObject* self) {
+  if (((Writer*)self)->handle != NULL) return (Writer*)self;
+  PyErr_SetString(PyExc_ValueError, "the writer is closed");
+  return NULL;
 }
 
-static PyObject* open_writer(PyObject* module, PyObject* handle) {
+static void close_writer(Writer* writer) {
+  spanclock_writer_close(writer->handle);
+  writer->handle = NULL;
+  Py_CLEAR(writer->clock);
+}
+
+/* The arguments (this module, clock). */
+static int writer_init(PyObject* self, PyObject* arguments, PyObject* Py_UNUSED(keywords)) {
+  Writer* writer = (Writer*)self;
+  PyObject* module = NULL;
+  PyObject* handle = NULL;
+  if (!PyArg_ParseTuple(arguments, "OO", &module, &handle)) return -1;
   spanclock* clock = unwrap(handle, kClock);
-  if (clock == NULL) return NULL;
-  spanclock_writer* writer = NULL;
-  const int error = spanclock_writer_open(clock, &writer);
-  if (error != SPANCLOCK_OK) return raise_error(module, error);
-  PyObject* capsule = PyCapsule_New(writer, kWriter, close_writer);
-  if (capsule != NULL && PyCapsule_SetContext(capsule, handle) == 0) Py_IncRef(handle);
-  return capsule;
+  if (clock == NULL) return -1;
+  const int error = writer->module != NULL ? SPANCLOCK_ERR_ARGUMENT
+                                           : spanclock_writer_open(clock, &writer->handle);
+  if (error != SPANCLOCK_OK) {
+    raise_error(module, error);
+    return -1;
+  }
+  Py_IncRef(writer->module = module);
+  Py_IncRef(writer->clock = handle);
+  return 0;
 }
 
-static PyObject* writer_begin(PyObject* module, PyObject* handle) {
-  spanclock_writer* writer = unwrap(handle, kWriter);
-  spanclock_id id;
-  return writer == NULL ? NULL
-                        : id_or_raise(module, spanclock_writer_begin(writer, 0, &id, NULL), &id);
+static void writer_free(PyObject* self) {
+  PyTypeObject* type = Py_TYPE(self);
+  close_writer((Writer*)self);
+  Py_XDECREF(((Writer*)self)->module);
+  ((freefunc)PyType_GetSlot(type, Py_tp_free))(self);
+  Py_DECREF(type);
 }
 
-static PyObject* writer_begin_span(PyObject* module, PyObject* handle) {
-  spanclock_writer* writer = unwrap(handle, kWriter);
+static PyObject* writer_close(PyObject* self, PyObject* Py_UNUSED(nothing)) {
+  close_writer((Writer*)self);
+  Py_RETURN_NONE;
+}
+
+static PyObject* writer_begin(PyObject* self, PyObject* Py_UNUSED(nothing)) {
+  const Writer* writer = if_open(self);
   if (writer == NULL) return NULL;
   spanclock_id id;
+  return id_or_raise(writer->module, spanclock_writer_begin(writer->handle, 0, &id, NULL), &id);
+}
+
+static PyObject* writer_begin_span(PyObject* self, PyObject* Py_UNUSED(nothing)) {
+  const Writer* writer = if_open(self);
+  if (writer == NULL) return NULL;
+  PyObject* module = writer->module;
+  spanclock_id id;
   spanclock_span span;
-  const int error = spanclock_writer_begin(writer, 0, &id, &span);
+  const int error = spanclock_writer_begin(writer->handle, 0, &id, &span);
   if (error != SPANCLOCK_OK) return raise_error(module, error);
   return Py_BuildValue("NN", id_or_raise(module, error, &id), span_or_raise(module, error, &span));
 }
 
-static PyObject* writer_end(PyObject* module, PyObject* arguments) {
-  long long numbers[2] = {0, 0};
-  spanclock_writer* writer = handle_and(arguments, kWriter, numbers);
-  const spanclock_id id = {numbers[0], numbers[1]};
-  return writer == NULL ? NULL : none_or_raise(module, spanclock_writer_end(writer, id));
+static PyObject* writer_end(PyObject* self, PyObject* stamp) {
+  if (!PyTuple_Check(stamp) || Py_SIZE(stamp) != 2)
+    return PyErr_Format(PyExc_TypeError, "end takes an Id, and not %R", stamp);
+  /* First, because converting may run Python code, which may close the writer. */
+  spanclock_id id = {PyLong_AsLong(PyTuple_GetItem(stamp, 0)), 0};
+  if (id.time_ns == -1 && PyErr_Occurred()) return NULL;
+  id.unique = PyLong_AsUnsignedLong(PyTuple_GetItem(stamp, 1));
+  if (id.unique == UINT64_MAX && PyErr_Occurred()) return NULL;
+  const Writer* writer = if_open(self);
+  if (writer == NULL) return NULL;
+  return none_or_raise(writer->module, spanclock_writer_end(writer->handle, id));
 }
 
-static PyObject* writer_watermark(PyObject* module, PyObject* handle) {
-  spanclock_writer* writer = unwrap(handle, kWriter);
+static PyObject* writer_watermark(PyObject* self, PyObject* Py_UNUSED(nothing)) {
+  const Writer* writer = if_open(self);
   if (writer == NULL) return NULL;
   int64_t mark = 0;
-  const int error = spanclock_writer_watermark(writer, &mark);
-  return error != SPANCLOCK_OK ? raise_error(module, error) : PyLong_FromLongLong(mark);
+  const int error = spanclock_writer_watermark(writer->handle, &mark);
+  return error != SPANCLOCK_OK ? raise_error(writer->module, error) : PyLong_FromLongLong(mark);
+}
+
+static int add_writer_class(PyObject* module) {
+  static PyMethodDef methods[] = {
+      {"begin", writer_begin, METH_NOARGS,
+       "An id that holds the watermark back until it is ended."},
+      {"begin_span", writer_begin_span, METH_NOARGS,
+       "The same, and the span that was read for it."},
+      {"end", writer_end, METH_O,
+       "Call it once the event is ahead of any later watermark on its way, or won't be sent."},
+      {"watermark", writer_watermark, METH_NOARGS, "It never falls, and is certainly past."},
+      {"close", writer_close, METH_NOARGS, "Later calls raise ValueError."},
+      {NULL, NULL, 0, NULL},
+  };
+  static PyType_Slot slots[] = {{Py_tp_new, PyType_GenericNew},
+                                {Py_tp_init, writer_init},
+                                {Py_tp_dealloc, writer_free},
+                                {Py_tp_methods, methods},
+                                {0, NULL}};
+  static PyType_Spec spec = {"spanclock._native.Writer", sizeof(Writer), 0,
+                             Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE, slots};
+  PyObject* type = PyType_FromSpec(&spec);
+  const int failed = type != NULL ? PyObject_SetAttrString(module, "Writer", type) : -1;
+  Py_XDECREF(type);
+  return failed;
 }
 
 static PyObject* open_fake(PyObject* module, PyObject* arguments) {
@@ -491,11 +590,6 @@ static PyMethodDef methods[] = {
     {"queue_shutdown", queue_shutdown, METH_O, NULL},
     {"set_limit", set_limit, METH_VARARGS, NULL},
     {"doubtful", doubtful, METH_O, NULL},
-    {"open_writer", open_writer, METH_O, NULL},
-    {"writer_begin", writer_begin, METH_O, NULL},
-    {"writer_begin_span", writer_begin_span, METH_O, NULL},
-    {"writer_end", writer_end, METH_VARARGS, NULL},
-    {"writer_watermark", writer_watermark, METH_O, NULL},
     {"open_fake", open_fake, METH_VARARGS, NULL},
     {"fake_set", fake_set, METH_VARARGS, NULL},
     {"fake_advance", fake_advance, METH_VARARGS, NULL},
@@ -508,8 +602,10 @@ static PyMethodDef methods[] = {
     {NULL, NULL, 0, NULL},
 };
 
+static PyModuleDef_Slot steps[] = {{Py_mod_exec, add_writer_class}, {0, NULL}};
+
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "spanclock._native",
-                                 .m_size = sizeof(State), .m_methods = methods};
+                                 .m_size = sizeof(State), .m_methods = methods, .m_slots = steps};
 
 /* NOLINTNEXTLINE(readability-identifier-naming, misc-use-internal-linkage): Python calls it */
 PyMODINIT_FUNC PyInit__native(void) { return PyModuleDef_Init(&definition); }

@@ -242,6 +242,7 @@ class Fake(unittest.TestCase):
             self.assertEqual(writer.watermark(), 1010)
             clock.set(2000)
             self.assertEqual(writer.begin().time_ns, 2010)
+            self.assertEqual(clock.read().timescale, "0000000000000000/1/fake")
             clock.begin_era()
             self.assertEqual(clock.read().timescale, "0000000000000000/2/fake")
             clock.refuse()
@@ -250,6 +251,17 @@ class Fake(unittest.TestCase):
             with self.assertRaisesRegex(spanclock.Error, "damaged") as caught:
                 clock.wait_ready()
             self.assertEqual(caught.exception.code, spanclock.Code.BAD_PAGE)
+
+    def test_a_writer_outlives_its_clock_and_refuses_what_is_no_id(self) -> None:
+        with spanclock.Writer(spanclock.FakeClock(1000, 5)) as writer:
+            stamp = writer.begin()
+            for wrong in (None, (1,), ("1", 2), (1, 2.0)):
+                self.assertRaises(TypeError, writer.end, wrong)
+            self.assertRaises(OverflowError, writer.end, (2**64, 0))
+            writer.end(stamp)
+        self.assertRaisesRegex(ValueError, "closed", writer.end, stamp)
+        for call in (writer.begin, writer.begin_span, writer.watermark):
+            self.assertRaisesRegex(ValueError, "closed", call)
 
 
 if __name__ == "__main__":

@@ -104,9 +104,9 @@ class Id(NamedTuple):
 
     def uuid(self) -> UUID:
         """One of version 7, which loses nothing."""
-        from uuid import UUID  # here, because it is slow to load
+        import uuid  # here, because it is slow to load
 
-        return UUID(bytes=_native.id_to_uuid(*self))
+        return uuid.UUID(bytes=_native.id_to_uuid(*self))
 
     @staticmethod
     def from_text(text: str) -> Id:
@@ -136,10 +136,6 @@ class Reading(NamedTuple):
 
     def after(self, other: Reading) -> bool:
         return other.before(self)
-
-
-def _reading(span: Span, scope: int, timescale: str) -> Reading:
-    return Reading(span, Scope(scope), timescale)
 
 
 class Doubt(NamedTuple):
@@ -177,7 +173,7 @@ def _error(code: int, reason: bytes) -> Error:
     return error
 
 
-_native.bind(Span, Id, _error, type("Plain", (tuple,), {}))
+_native.bind(Span, Id, Utc, Reading, tuple(Scope), _error, type("Plain", (tuple,), {}))
 
 
 def _path(path: str | os.PathLike[str] | None) -> bytes | None:
@@ -283,11 +279,11 @@ class Clock(_Handle):
 
     def read(self) -> Reading:
         """As `now`, with the span's timescale."""
-        return _reading(*_native.read_named(self._handle))
+        return _native.read_named(self._handle)
 
     def read_all(self) -> dict[Scope, Reading]:
         """A reading in each of the host's scopes that has a span."""
-        return {Scope(one[1]): _reading(*one) for one in _native.read_all(self._handle) if one}
+        return _native.read_all(self._handle)
 
     def scope_name(self, scope: Scope) -> str:
         """The name of this host's site or region."""
@@ -302,7 +298,7 @@ class Clock(_Handle):
 
     def now_utc(self) -> Utc:
         """Raises Refused unless most of the cluster's references have lately agreed."""
-        return Utc(*_native.now_utc(self._handle))
+        return _native.now_utc(self._handle)
 
     def wait_ready(self, timeout: float | None = None) -> None:
         """Waits until a read succeeds, or raises Timeout."""
@@ -310,6 +306,8 @@ class Clock(_Handle):
 
     def wait_past(self, time_ns: int, timeout: float | None = None) -> None:
         """Commit wait: returns once `time_ns` is certainly past, or raises Timeout."""
+        if _native.wait_past(self._handle, time_ns, 0):  # slices cost more than this look
+            return
         for slice_ns in _slices(math.inf if timeout is None else timeout, _SLICE_S):
             if _native.wait_past(self._handle, time_ns, slice_ns):
                 return
@@ -378,26 +376,14 @@ class FakeClock(Clock):
         _native.fake_begin_era(self._handle)
 
 
-class Writer(_Handle):
-    """Gives ids, and a watermark below all that are in flight or yet to come. Thread-safe."""
+class Writer(_native.Writer, _Handle):
+    """Gives ids, and a watermark below all that are in flight or yet to come. Thread-safe.
+
+    It has `begin`, `begin_span`, `end` and `watermark`.
+    """
 
     def __init__(self, clock: Clock) -> None:
-        self._handle = _native.open_writer(clock._handle)
-
-    def begin(self) -> Id:
-        """An id that holds the watermark back until it is ended."""
-        return _native.writer_begin(self._handle)
-
-    def begin_span(self) -> tuple[Id, Span]:
-        return _native.writer_begin_span(self._handle)
-
-    def end(self, id: Id) -> None:
-        """Call it once the event is ahead of any later watermark on its way, or won't be sent."""
-        _native.writer_end(self._handle, id.time_ns, id.unique)
-
-    def watermark(self) -> int:
-        """It never falls, and is certainly past."""
-        return _native.writer_watermark(self._handle)
+        super().__init__(_native, clock._handle)
 
 
 class RemoteClock(_Handle):
@@ -412,10 +398,10 @@ class RemoteClock(_Handle):
         return self.read(timeout).span
 
     def read(self, timeout: float = 1.0) -> Reading:
-        return _reading(*self._ask(_native.remote_read, timeout))
+        return self._ask(_native.remote_read, timeout)
 
     def now_utc(self, timeout: float = 1.0) -> Utc:
-        return Utc(*self._ask(_native.remote_now_utc, timeout))
+        return self._ask(_native.remote_now_utc, timeout)
 
     def _ask(self, call: Callable[[object, int], _Result], timeout: float) -> _Result:
         for slice_ns in _slices(timeout, _REMOTE_SLICE_S):
