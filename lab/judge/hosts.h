@@ -39,7 +39,7 @@ struct Tally {
   // The same without the reads that are expected to be too wide; empty if none are.
   PerScope<std::vector<SiteTally>> held;
   Violations cut_off_too_wide;  // of those left out
-  PerScope<Histogram> commit_waits;
+  PerScope<std::map<SiteIndex, Histogram>> commit_waits;
   Histogram closing;  // half-widths in the last second, of hosts that nothing afflicts
   uint64_t reads = 0;
   uint64_t measured_reads = 0;

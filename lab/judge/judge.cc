@@ -78,7 +78,8 @@ struct Judge::State {
     for (const Scope scope : kScopes) {
       timelines[scope].add(second, tally.sites[scope]);
       if (!tally.held[scope].empty()) held[scope].add(second, tally.held[scope]);
-      total.commit_waits[scope].merge(tally.commit_waits[scope]);
+      for (const auto& [site, waits] : tally.commit_waits[scope])
+        total.commit_waits[scope][site].merge(waits);
     }
     known_widths[KnownWidth::cut_off_scope].merge(tally.cut_off_too_wide);
     total.closing.merge(tally.closing);
@@ -128,15 +129,25 @@ struct Judge::State {
         wrong_hosts, [this](NodeId host) { return doubting_hosts.contains(host); });
   }
 
+  // Returns those of all sites together.
+  CommitWaits fill_waits(std::vector<SiteReport>& sites, Scope scope) const {
+    Histogram all;
+    for (const auto& [site, waits] : total.commit_waits[scope]) {
+      sites.at(site).commit_wait = commit_waits_of(waits);
+      all.merge(waits);
+    }
+    return commit_waits_of(all);
+  }
+
   void fill_widths(Report& report, PerScope<Timeline>& from) const {
     for (Timeline& timeline : from.all) timeline.close_before(kEndOfTime);
     from.cluster().fill(report, steerer_crashes);
-    report.commit_wait = commit_waits_of(total.commit_waits.cluster());
+    report.commit_wait = fill_waits(report.sites, Scope::cluster);
     if (!scenario.load.scopes) return;
     for (const Scope scope : {Scope::region, Scope::site}) {
       ScopeReport& added = report.scopes.emplace_back(from[scope].widths());
       added.kind = scope;
-      added.commit_wait = commit_waits_of(total.commit_waits[scope]);
+      added.commit_wait = fill_waits(added.sites, scope);
       std::erase_if(added.sites,
                     [](const SiteReport& site) { return std::isnan(site.half_width.max); });
     }
@@ -287,7 +298,7 @@ void Feed::record_probe(const Read& read) {
 void Feed::record_commit_wait(NodeId host, Duration took, Scope scope) {
   const RunTime began = state_->watermark - took;
   if (began >= 0s && state_->judge.hosts.healthy(host, scope, began))
-    state_->tally.commit_waits[scope].add(took);
+    state_->tally.commit_waits[scope][state_->judge.nodes[host].site].add(took);
 }
 
 void Feed::idle(RunTime now) {
@@ -455,6 +466,7 @@ Report Judge::finish(const RunFacts& facts) {
                                 ? state.held
                                 : state.timelines);
   check_expectations(scenario.expect, judged);
+  check_favoured_waits(scenario, judged);
   report.failures = std::move(judged.failures);
   check_known_widths(scenario.expect, state.known_widths, report);
   return report;

@@ -90,6 +90,10 @@ std::string figures(const Report& report) {
                        in_ms(wait.p999));
   };
   line("commit wait", waits(report.commit_wait));
+  for (const SiteReport& site : report.sites) {
+    if (site.commit_wait && report.sites.size() > 1)
+      line("", fmt::format("{} in {}", waits(*site.commit_wait), site.name));
+  }
   for (const ScopeReport& scope : report.scopes) {
     if (!scope.sites.empty())
       line(fmt::format("  {}", kind_name(scope.kind)), waits(scope.commit_wait));

@@ -31,6 +31,13 @@ struct Moment {
   double max_of_all = 0;  // over all hosts
 };
 
+// On healthy hosts, in ms.
+struct CommitWaits {
+  double median = 0;
+  double p99 = 0;
+  double p999 = 0;
+};
+
 struct SiteReport {
   std::string name;
   uint64_t servers = 0;
@@ -38,13 +45,7 @@ struct SiteReport {
   Widths half_width;
   std::vector<Figure> parts_ms;  // means, which add up to the mean half-width
   std::vector<Moment> series;
-};
-
-// On healthy hosts, in ms.
-struct CommitWaits {
-  double median = 0;
-  double p99 = 0;
-  double p999 = 0;
+  std::optional<CommitWaits> commit_wait;  // if it had any
 };
 
 // All the sites' own scopes, or all the regions'.

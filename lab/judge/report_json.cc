@@ -52,6 +52,7 @@ Json json_of(const SiteReport& site) {
   return {{"servers", site.servers},
           {"hosts", site.hosts},
           {"half_width_ms", json_of(site.half_width)},
+          {"commit_wait_ms", site.commit_wait ? json_of(*site.commit_wait) : Json()},
           {"parts_ms", json_of(site.parts_ms)},
           {"series",
            {{"median", series(&Moment::median)},

@@ -180,6 +180,8 @@ Expect read_expect(const Table& table, const Scenario& scenario) {
     if (table.has(key) && !scenario.load.scopes)
       table.reject(key, "needs reads in that scope; add `scopes = true` to [load]");
   }
+  if (table.has("favoured_commit_wait_ms") && scenario.settings.anchor_sites.empty())
+    table.reject("favoured_commit_wait_ms", "needs `anchor_sites` in [settings]");
   return {read_ms(table, "max_half_width_ms"),
           read_ms(table, "headline_half_width_ms"),
           read_ms(table, "median_half_width_ms"),
@@ -195,7 +197,8 @@ Expect read_expect(const Table& table, const Scenario& scenario) {
           read_ms(table, "site_headline_half_width_ms"),
           read_ms(table, "region_headline_half_width_ms"),
           table.flag("network_limit").value_or(false),
-          read_known_widths(table)};
+          read_known_widths(table),
+          read_ms(table, "favoured_commit_wait_ms")};
 }
 
 void read_faults(const Table& top, Scenario& scenario) {

@@ -217,6 +217,7 @@ struct Expect {
   bool network_limit = false;
   // Reads of these kinds are held to no limit on width, and some of each must break one.
   std::vector<KnownWidth> too_wide;
+  std::optional<Duration> favoured_commit_wait;  // the median, in each of `anchor_sites`
 };
 
 struct Scenario {
