@@ -112,6 +112,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} would not notice a migration or a restore."
+      - alert: SpanclockOscillatorOutOfBound
+        expr: >
+          spanclock_server_oscillator_out_of_bound == 1 or spanclock_host_oscillator_out_of_bound == 1
+          or max by (cluster_id, host_site) (spanclock_server_hosts_in_trouble{trouble="bad_oscillator"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "An oscillator at {{ or $labels.instance $labels.host_site }} is outside oscillator_ppm."
       - alert: SpanclockServerWaiting
         expr: spanclock_server_waiting_seconds > 30
         labels: {severity: warning}

@@ -424,6 +424,21 @@ tests:
           - {labels: '{alertname="SpanclockScopeHasNoTime"}', value: 1}
           - {labels: '{alertname="SpanclockScopeUnsteered"}', value: 1}
           - {labels: '{alertname="SpanclockVmClockUnused"}', value: 1}
+  - name: an oscillator that stays out of bound, however that is learnt
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_oscillator_out_of_bound{cluster_id="c", server="s1"}'
+        values: 0 1 0 0 0 1x5
+      - series: 'spanclock_host_oscillator_out_of_bound{instance="h1"}'
+        values: 0x4 1x5
+      - series: 'spanclock_server_hosts_in_trouble{cluster_id="c", host_site="east", trouble="bad_oscillator"}'
+        values: 0x4 1x5
+    promql_expr_test:
+      - {eval_time: 1m, expr: *firing, exp_samples: []}
+      - eval_time: 7m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockOscillatorOutOfBound"}', value: 3}
   - name: UTC is missed only where it has references
     interval: 1m
     input_series:

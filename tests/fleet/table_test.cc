@@ -53,6 +53,22 @@ TEST_F(Table, NamesAHostThatMissesAServerWhileItsCardIsRecent) {
   EXPECT_EQ(ask<Spreads>(AskSpreads{}, 2 * kCardPeriod).missing, 0);
 }
 
+TEST_F(Table, SumsUpTheRatesThatAreKnownWell) {
+  const auto with = [&](const char* name, const HostRate& rate) {
+    Sighting host = sighting(name, keys);
+    host.rate = rate;
+    table.add(host, 0s);
+    table.measure(0s);
+    return ask<Spreads>(AskSpreads{}).rates;
+  };
+  with("fast", {{1, 2}, {11, 12}});
+  with("slow", {{-9, -8}, {1, 2}});
+  EXPECT_EQ(with("visitor", {{3, 4}, {-90, 90}}), (FleetRates{{1, 12}, false}));
+  EXPECT_EQ(with("new", {{-90, 90}, {-90, 90}}), (FleetRates{{1, 12}, true}));
+  for (const HostRecord& host : ask<HostPage>(AskHosts{.all = true}).hosts)
+    EXPECT_TRUE(host.last.rate.to_servers.measured());
+}
+
 TEST_F(Table, NamesEachTrouble) {
   const auto with = [&](auto change) {
     Sighting host = sighting("h", keys);
@@ -65,6 +81,8 @@ TEST_F(Table, NamesEachTrouble) {
   EXPECT_THAT(with([](Sighting& host) { host.half_width.reset(); }), ElementsAre("refusing"));
   EXPECT_THAT(with([](Sighting& host) { host.card.syncing = false; }), ElementsAre("not_syncing"));
   EXPECT_THAT(with([](Sighting& host) { host.card.doubtful = true; }), ElementsAre("doubtful"));
+  EXPECT_THAT(with([](Sighting& host) { host.card.bad_oscillator = true; }),
+              ElementsAre("bad_oscillator"));
   EXPECT_THAT(with([](Sighting& host) { host.card.version = "1.9.7"; }),
               ElementsAre("old_version"));
   EXPECT_THAT(with([](Sighting& host) { host.card.version = "1.11.0"; }), IsEmpty());

@@ -147,6 +147,8 @@ std::vector<std::string> HostState::warnings() const {
   std::vector<std::string> warnings;
   if (unused_vmclock) warnings.push_back(*unused_vmclock);
   if (report.unknown_site) warnings.emplace_back(kUnknownSite);
+  if (report.oscillator.out_of_bound)
+    warnings.push_back(out_of_bound_text("this host", report.oscillator));
   return warnings;
 }
 

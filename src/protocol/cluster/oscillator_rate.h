@@ -3,6 +3,7 @@
 // How fast a machine's oscillator has lately run. It is for operators, and no span rests on it.
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstdint>
 #include <string>
@@ -64,6 +65,9 @@ struct OscillatorRate {
 struct HostRate {
   PpmRange to_servers;
   PpmRange to_this_server;
+
+  uint64_t packed() const { return std::bit_cast<uint64_t>(*this); }
+  static HostRate unpacked(uint64_t packed) { return std::bit_cast<HostRate>(packed); }
 
   bool operator==(const HostRate&) const = default;
   void fields(auto& visit) { visit(to_servers, to_this_server); }
