@@ -250,12 +250,18 @@ inline make_frame(e, tokens) {  /* which allows for the frames in `lost` */
 
 #define WITH(frame) (allows[frame] | BIT(frame))
 #define OWN_ERA era[R.last]
+#ifdef ENDED_ERA_GOES_ON
+#define HAS_ENDED(e) false
+#else
+#define HAS_ENDED(e) (e < R.newest_era)
+#endif
 #define MAY_GO_ON(e, tokens) (tokens != 0 && e <= frames && era[e] == e && IN(committed, e) && \
-  (R.last == 0 || era[R.last] == e))
+  (R.last == 0 || era[R.last] == e) && !HAS_ENDED(e))
 
 /* A frame that allows for what came with each of `tokens`. One that tells of no frame of this era
-   leaves only the spans to go by, and those must then be readable, or come from a tie. */
-inline go_on(e, tokens, by_tie) {
+   leaves only the spans to go by, and those must then be readable, or come from a tie.
+   The frame is of the era `into`. Rule 12 makes that a new one, while spans of `e` can be read. */
+inline go_on(e, into, tokens, by_tie) {
 #ifdef FORGETS_OWN_FRAME
   lost = allows[R.last];
 #else
@@ -290,7 +296,7 @@ inline go_on(e, tokens, by_tie) {
     REACH(frame_after_forgetting, blind && QUORUM(tokens) && R.last != 0);
     REACH(taken_in_without_loss, !blind && IN(tokens, 0) && accepted[0] == FORGOTTEN);
     REACH(frame_by_tie, by_tie && blind && (set & ~unreadable) == 0);
-    make_frame(e, tokens)
+    make_frame(into, tokens)
   :: else
   fi;
   tidy()
@@ -535,13 +541,17 @@ inline steerer_step() {
   :: d_step { R.last != 0 -> begin_run(R.under) }
   :: d_step { R.under < latest -> begin_run(R.under + 1) }
   :: d_step { CALLS_ROLL -> call_roll(0); tidy() }
-  :: d_step { MAY_GO_ON(1, R.joined) -> go_on(1, R.joined, false) }
-  :: d_step { MAY_GO_ON(2, R.joined) -> go_on(2, R.joined, false) }
-  :: d_step { MAY_GO_ON(3, R.joined) -> go_on(3, R.joined, false) }
+  :: d_step { MAY_GO_ON(1, R.joined) -> go_on(1, 1, R.joined, false) }
+  :: d_step { MAY_GO_ON(2, R.joined) -> go_on(2, 2, R.joined, false) }
+  :: d_step { MAY_GO_ON(3, R.joined) -> go_on(3, 3, R.joined, false) }
   :: d_step { MAY_GO_ON(OWN_ERA, R.allowed) ->
-      go_on(OWN_ERA, R.allowed, false) }
+      go_on(OWN_ERA, OWN_ERA, R.allowed, false) }
+#ifdef WORD_AFTER_TIES
+  :: d_step { words < WORDS && MAY_GO_ON(1, R.joined) ->
+      words++; R.allowed = 0; go_on(1, frames + 1, R.joined, false) }
+#endif
   :: d_step { tie_era != 0 && TIE_HOLDS && MAY_GO_ON(tie_era, R.called) ->
-      go_on(tie_era, R.called, true) }
+      go_on(tie_era, tie_era, R.called, true) }
   :: d_step { waits < WAITS && !R.waited -> R.counting = R.joined }
   :: d_step { words < WORDS && R.joined != 0 -> take_word() }
   :: d_step { HAVE_WAITED != 0 -> begin_era() }
