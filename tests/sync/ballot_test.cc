@@ -85,6 +85,24 @@ TEST_F(Ballots, ItTakesTwoServersOfOneSite) {
   EXPECT_FALSE(ballot.result(kAway));
 }
 
+TEST_F(Ballots, ATrailIsAsNarrowAsTwoServersAllowAllAlong) {
+  const auto vote_with = [&](ServerId nth, PackedTrail::Edge edge) {
+    HostReply reply = ask(voter_of(kHome, nth));
+    reply.trails.cluster() = {edge, edge};
+    deliver(reply);
+  };
+  const auto trail = [&] { return ballot.result(kHome).value().trail(Scope::cluster); };
+  vote_with(0, {68, 0});
+  vote(kHome, 3);
+  EXPECT_FALSE(trail());
+  // Each bears out one end of the liar's, and neither its middle.
+  vote_with(1, {68, 20});
+  vote_with(2, {40, 0});
+  const Trail agreed = trail().value();
+  EXPECT_NEAR(agreed.first.half_width() / 1.0us, 15, 0.5);
+  EXPECT_NEAR(agreed.last.half_width() / 1.0us, 25, 0.5);
+}
+
 TEST_F(Ballots, OneIsEnoughInAnUnmaskedSiteUntilALaterRoster) {
   unmasked = true;
   list(kHome);

@@ -1,6 +1,7 @@
 #include "protocol/sync/follow_up.h"
 
 #include "fixture.h"
+#include "protocol/responder/spare_room.h"
 
 namespace sc::test {
 namespace {
@@ -75,6 +76,27 @@ TEST_F(FollowingUp, NeedsBothTheHostsWishAndTheServersOffer) {
   responder.offer_follow_ups(false);
   EXPECT_FALSE(respond(request).wants_follow_up);
   EXPECT_FALSE(opened(reply(), {}).offers_follow_up);
+}
+
+// How often follow-ups begin in an hour, and for what share of it they are sent.
+std::pair<int, double> hour_at(double load, bool second_packets_congest) {
+  SpareRoom room;
+  int begun = 0;
+  int sending = 0;
+  for (int period = 0; period < 36'000; ++period) {
+    const bool was = room.any();
+    room.on_load(was ? 2.2 * load : load, was && second_packets_congest, 100ms);
+    begun += room.any() && !was ? 1 : 0;
+    sending += room.any() ? 1 : 0;
+  }
+  return {begun, sending / 36'000.0};
+}
+
+TEST(SpareRoom, IsFoundOnlyByAnIdleThreadOnANetworkThatCarriesThePackets) {
+  EXPECT_GT(hour_at(0.15, false).second, 0.99);
+  EXPECT_EQ(hour_at(0.3, false).first, 0);
+  EXPECT_LE(hour_at(0.15, true).first, 7);
+  EXPECT_LT(hour_at(0.15, true).second, 0.001);
 }
 
 }  // namespace

@@ -146,6 +146,7 @@ void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received
                  : learn(answer, voter.sent, received, receipt.floor.value_or(0ns), rates);
     if (!reading_ && time.span.crossed()) return;
     vote.news[scope] = {time, time.span.half_width(), parts};
+    vote.trails[scope] = reply.trails[scope];
     vote.blank = false;
   }
   votes_.reserve(votes_.size() + 1);  // no more, since one process may hold a million agents
@@ -226,7 +227,31 @@ std::optional<Agreed> Ballot::result(SiteId site) const {
     second[scope].time =
         borne_out({times.data(), filled}, count == 1 ? 1 : 2, last, trust_.rates());
   }
-  return Agreed{second};
+  Agreed agreed{second};
+  for (const Scope scope : kScopes) {
+    if (const auto& time = second[scope].time; time && !reading_)
+      agreed.trails_[scope] = trail(site, scope, count == 1 ? 1 : 2, time->as_of);
+  }
+  return agreed;
+}
+
+// The second-best edge at each end would not do, since two sound lines may cross between the ends.
+// So this covers the whole trails of two servers, the narrowest.
+std::optional<Trail> Ballot::trail(SiteId site, Scope scope, size_t needed, LocalTime ticks) const {
+  const auto width = [](const std::optional<Trail>& one) {
+    return one ? one->first.half_width() + one->last.half_width() : Duration::max();
+  };
+  std::optional<Trail> best;
+  std::optional<Trail> next;
+  for (const Vote& vote : votes(site)) {
+    const auto& time = vote.news[scope].time;
+    if (!time || vote.trails[scope] == PackedTrail{}) continue;
+    const Trail told = vote.trails[scope].unpacked(*time, trust_.rates()).at(ticks, trust_.rates());
+    if (width(told) < width(next)) next = told;
+    if (width(next) < width(best)) std::swap(best, next);
+  }
+  if (needed == 1) return best;
+  return best && next ? std::optional{hull(*best, *next)} : std::nullopt;
 }
 
 bool Ballot::seconded(VoterId who, const Agreed& result) const {
