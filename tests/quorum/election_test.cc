@@ -383,6 +383,18 @@ TEST(Majority, IsBackAtWorkSoonAfterALongPause) {
   EXPECT_EQ(world.wait_of(1), "");
 }
 
+TEST(OneWayCut, AFollowerThatCannotAskForTheNewSeatsSaysThatItIsNotHeard) {
+  Story world({.members = 5});
+  const Index mute = world.followers().back();
+  world.passes = [&](const Packet& packet) { return packet.from != mute; };
+  world.reboot(world.followers().front());
+  world.run(5s);
+  EXPECT_THAT(world.wait_of(mute), testing::HasSubstr("the steerer doesn't hear it"));
+  world.heal();
+  world.run(1s);
+  EXPECT_EQ(world.wait_of(mute), "");
+}
+
 TEST(OneWayCut, AFollowerThatNobodyHearsSaysSo) {
   Story world({.members = 11});
   const Index mute = world.followers().back();

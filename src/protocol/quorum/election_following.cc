@@ -5,9 +5,9 @@
 namespace sc::quorum {
 namespace {
 
+// Needs the heartbeat's membership.
 bool is_unheard(const Heartbeat& heartbeat, const Context& context) {
-  if (heartbeat.head.membership != context.store.head().membership || !context.store.on_roster())
-    return false;
+  if (!context.store.on_roster()) return false;
   const Membership& membership = context.membership();
   const auto seat = static_cast<size_t>(membership.find(context.self) - membership.seats().data());
   return seat / 8 < heartbeat.unheard.size() && (heartbeat.unheard[seat / 8] >> seat % 8 & 1) != 0;
@@ -74,10 +74,23 @@ void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
   last_leader_.outage = heartbeat.outage.cause;
   context_->seconds_to_era = heartbeat.outage.seconds_left;
   if (heartbeat.receipts) context_->receipts = *heartbeat.receipts;
-  last_leader_.deaf = is_unheard(heartbeat, *context_);
+  note_hearing(heartbeat);
   if (now < last_leader_.majority_due) support(heartbeat);
   if (heartbeat.resigning) {
     note_resignation(epoch, heartbeat.transferee != 0 && heartbeat.transferee != context_->self);
+  }
+}
+
+// The steerer names the seats that it doesn't hear. A server has to ask for a new list of seats,
+// so one that goes without it for as long isn't heard either.
+void Election::note_hearing(const Heartbeat& heartbeat) {
+  std::optional<LocalTime>& since = last_leader_.lacks_membership_since;
+  if (heartbeat.head.membership == context_->store.head().membership) {
+    since.reset();
+    last_leader_.deaf = is_unheard(heartbeat, *context_);
+  } else {
+    since = since.value_or(context_->now);
+    last_leader_.deaf |= context_->now - *since > context_->timing().resign_after();
   }
 }
 
