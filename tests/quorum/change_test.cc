@@ -33,6 +33,26 @@ TEST(Change, IsConfirmedHoweverManyOthersAreAskedFor) {
   EXPECT_THAT(std::get<Outcome>(call(world, 0, first)), kDone);
 }
 
+TEST(Change, ThatQueuesGoesBeforeTheNextTableOfScopes) {
+  Story world({.members = 3});
+  const uint64_t version = world.quorum(0).roster()->version;
+  for (Index n = 0; n < 3; ++n) world[n].fsync = 100ms;
+  const auto first = asks_for(world, 0, polling(111ms), version);
+  ASSERT_THAT(std::get<Outcome>(call(world, 0, first, 1ms)), kPending);
+  world.run(1s);
+  ASSERT_THAT(std::get<Outcome>(call(world, 0, first, 1ms)), kPending);
+  const auto second = asks_for(world, 0, polling(222ms), version);
+  ASSERT_THAT(std::get<Outcome>(call(world, 0, second, 1ms)), kPending);
+  ASSERT_THAT(std::get<Outcome>(call(world, 0, first)), kDone);
+  EXPECT_FALSE(world.quorum(0).next_generation());
+  // Its sender has given up.
+  world.run(1s);
+  EXPECT_TRUE(world.quorum(0).next_generation());
+  // A change that is alone holds nothing up.
+  ASSERT_THAT(change(world, 0, polling(333ms)), kDone);
+  EXPECT_TRUE(world.quorum(0).next_generation());
+}
+
 TEST(Change, ThatASteererLeftUndoneIsKnownToBeSoAfterItHasResigned) {
   Story world({.members = 3});
   const uint64_t version = world.quorum(0).roster()->version;

@@ -46,7 +46,11 @@ AdminReply::Answer AdminHandler::answer(const AdminRequest& request) {
     return Outcome{Kind::pending,
                    wait ? wait->why + "; " + wait->remedy : "no steerer is in office"};
   }
-  if (const auto* ask = std::get_if<AskChange>(&request.ask)) return changes_.change(*ask, *leader);
+  if (const auto* ask = std::get_if<AskChange>(&request.ask)) {
+    Outcome outcome = changes_.change(*ask, *leader);
+    if (changes_.waits(*ask) && !leader->roster_saved()) leader->keep_turn_for_roster();
+    return outcome;
+  }
   if (const auto* ask = std::get_if<AskTransfer>(&request.ask))
     return changes_.transfer(*ask, *leader);
   return Outcome{Kind::refused, "each server gives only its own status"};
