@@ -34,7 +34,12 @@ PerScope<Answer> HostClock::read(bool all_scopes) const {
     return answers;
   }
   PerScope<spanclock_reading> readings;
-  if (spanclock_read_all(handle(), readings.all.data()) != SPANCLOCK_OK) return answers;
+  // A handle whose own scope refuses reads no other.
+  const auto reads = [&](Scope scope) {
+    return waits_in(scope) &&
+           spanclock_read_all(handle(scope), readings.all.data()) == SPANCLOCK_OK;
+  };
+  if (std::ranges::none_of(kScopes, reads)) return answers;
   for (const Scope scope : kScopes) {
     const spanclock_reading& reading = readings[scope];
     if (reading.timescale.scope_id != 0)

@@ -121,7 +121,8 @@ void Stamper::keep_watch(Host& host) {
 
 void Stamper::stamp(const Host& host) {
   const PerScope<Answer> answers = read(host);
-  if (!answers.cluster().span) return;
+  const auto has_span = [](const Answer& answer) { return answer.span.has_value(); };
+  if (std::ranges::none_of(answers.all, has_span)) return;
   ++counts_.stamps;
   if (random_.fraction() < scenario_.load.commit_wait) {
     for (const Scope scope : kScopes) {
