@@ -12,12 +12,12 @@ struct ScopeNotes {
   Untested* untested;
 
   void fields(auto& visit) {
-    visit(memory->own_scopes, memory->home_servers);
+    visit(memory->own_scopes, memory->home_servers.site);
     for (const Scope scope : {Scope::region, Scope::site}) {
       visit(report->doubt_in(scope), report->doubt_in(scope).opposite, untested->eras[scope],
             untested->era_outlived[scope], untested->since[scope]);
     }
-    visit(later());
+    visit(later(memory->home_servers.region));
   }
 };
 

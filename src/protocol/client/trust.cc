@@ -37,15 +37,18 @@ void Trust::resume(const HostMemory& memory, const PerScope<Era>& eras,
 HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) const {
   HostReply rest{.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
   if (!reply.own_scopes || !memory_.own_scopes) return rest;
-  if (!compared_ && reply.directory && reply.directory->home_servers == memory_.home_servers) {
+  const auto* its = std::ranges::find(layouts_, reply.roster_version, &Layout::roster_version);
+  if (its == layouts_.end() || its->servers.site != memory_.home_servers.site) return rest;
+  if (!compared_ && reply.directory) {
     rest.directory = reply.directory;
     rest.directory->floor = 0ns;
     rest.directory->unmasked = false;
   }
-  if (asked != reply.server || listed_servers_ != memory_.home_servers) return rest;
+  if (asked != reply.server || listed_servers_ != memory_.home_servers.site) return rest;
   rest.own_scopes = true;
   for (const Scope scope : {Scope::region, Scope::site}) {
-    if (!reply.gives(scope)) continue;
+    if (!reply.gives(scope) || (scope == Scope::region && its->servers != memory_.home_servers))
+      continue;
     rest.times[scope] = reply.times[scope];
     rest.times[scope].own_era = reply.era_of(scope);
   }
@@ -56,6 +59,10 @@ HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) co
 }
 
 Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
+  if (reply.directory) {
+    if (layouts_[0].roster_version != reply.roster_version) layouts_[1] = layouts_[0];
+    layouts_[0] = {reply.roster_version, reply.directory->home_servers};
+  }
   if (is_stray(reply)) {
     reply = what_a_stray_may_say(reply, asked);
     return Verdict::not_member;
@@ -142,7 +149,7 @@ void Trust::compare(const Directory& directory, std::span<const Address> seeds) 
     strangers_.push_back(known != before.end() ? *known : Stranger{{seed}});
   }
   compared_ = true;
-  listed_servers_ = directory.home_servers;
+  listed_servers_ = directory.home_servers.site;
   check_ready();
 }
 

@@ -10,8 +10,8 @@
 // 4. it is not narrowed by a floor that the host's own round trips have disproved.
 //
 // Where scopes have their own steerers, the first two rules go by scope. A stray that a directory
-// lists still gives its region's and its site's time, unless the host knows that its site has got
-// other servers since.
+// lists still gives its region's and its site's time, if its own roster gives that scope the same
+// servers as the newest that the host knows.
 
 #include <optional>
 #include <span>
@@ -44,7 +44,7 @@ struct HostMemory {
   ListedFloor disproved;
   // The page keeps these two apart; see ScopeNotes.
   bool own_scopes = false;    // as in Service
-  uint32_t home_servers = 0;  // as in the last directory that was taken from no stray
+  ScopeServers home_servers;  // as in the last directory that was taken from no stray
 
   bool operator==(const HostMemory&) const = default;
   void fields(auto& visit) { visit(heard, saved_changes, era, era_changes, disproved); }
@@ -103,6 +103,11 @@ class Trust {
     FloorTrial trial;
   };
 
+  struct Layout {
+    uint64_t roster_version = 0;
+    ScopeServers servers;
+  };
+
   bool is_stray(const HostReply& reply) const { return reply.changes.held < memory_.saved_changes; }
   // Rules 1 and 2: `used` if the reply's time counts. `asked` is the server that should have sent
   // it, or 0 for any. A stray's reply is emptied, so that nothing else can be learnt from it.
@@ -139,7 +144,8 @@ class Trust {
   LocalTime inquired_;
   std::vector<Floor> floors_;
   std::vector<Stranger> strangers_;
-  uint32_t listed_servers_ = 0;  // `home_servers` of the directory of its site that is in use
+  uint32_t listed_servers_ = 0;    // of its site, by the directory of that which is in use
+  std::array<Layout, 2> layouts_;  // the last two that directories have shown
   uint32_t revision_ = 0;
   uint32_t tries_ = 0;
   bool ready_ = false;

@@ -38,10 +38,15 @@ uint32_t Atlas::digest_of(const Site& site, bool only_anchors) {
   return static_cast<uint32_t>(digest);
 }
 
-uint32_t Atlas::servers_digest(const Site& site) const {
-  return roster_->settings.feature_level >= kOwnScopesLevel
-             ? digest_of(site, /*only_anchors=*/false)
-             : 0;
+ScopeServers Atlas::servers_of_scopes(SiteId home, ScopeId region) const {
+  ScopeServers servers;
+  if (roster_->settings.feature_level < kOwnScopesLevel) return servers;
+  for (const Site& site : sites_) {
+    if (site.id == home) servers.site = digest_of(site, /*only_anchors=*/false);
+    if (region != 0 && site.region == region)
+      servers.region += digest_of(site, /*only_anchors=*/false);
+  }
+  return servers;
 }
 
 uint32_t Atlas::anchors_digest(SiteId site) const {
@@ -79,6 +84,7 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
   if (!roster_->settings.expected_widths.empty())
     directory.expected = roster_->settings.expected_in(hosts_site);
   const ScopeId region = directory.scopes(hosts_site)[Scope::region];
+  directory.home_servers = servers_of_scopes(hosts_site, region);
   std::vector<Address> in_region;
   std::vector<Address> reserves;
   for (const Site& site : sites_) {
@@ -95,7 +101,6 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
     }
     if (site.id == hosts_site) {
       directory.site_scope = true;
-      directory.home_servers = servers_digest(site);
       continue;
     }
     const bool favoured =

@@ -39,7 +39,7 @@ class Atlas {
 
   static std::vector<const Entry*> drawn(const Site& site, uint64_t draw, size_t most);
   static uint32_t digest_of(const Site& site, bool only_anchors);
-  uint32_t servers_digest(const Site& site) const;  // as Directory::home_servers
+  ScopeServers servers_of_scopes(SiteId home, ScopeId region) const;
   void sort_sites_by_floor(SiteId from);
 
   std::shared_ptr<const Roster> roster_;

@@ -78,6 +78,7 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   Seat& seat = seat_of(claim.key);
   seat.unused_since.erase(from);
   if (claim.bid.backed) seat.unused_since.clear();
+  seat.voter.set_wall(wall_);
   auto claimed = seat.voter.on_claim(claim, now_);
   if (!claimed) return false;
   claimed->wall = wall_;
@@ -87,12 +88,15 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
     watch.seen.keeps_time = seat.keeps_time;
     claimed->watch = encode(watch);
   }
+  if (seat.oldest && seat.oldest->basis <= claim.tied_at) claimed->survivor = seat.oldest->from;
   out.letters.push_back({from, *claimed});
   if (claimed->result == Claimed::Result::void_token) return false;
   seat.holder = {from, claim.bid, now_, claim.standby, claim.hosts_vouched};
   seat.awaits_disk.reset();
   if (claimed->result == Claimed::Result::saving) seat.awaits_disk = claim;
+  seat.tied_at = claim.tied_at;
   if (claim.news) {
+    if (!claim.tied_at) seat.oldest.reset();
     seat.anchors = claim.news->anchors;
     if (std::exchange(seat.horizon, claim.news->horizon) != claim.news->horizon) {
       seat.framed_at = now_;
@@ -108,6 +112,10 @@ void Scopes::hear_host(ScopeKey key, const HostClaim& claim) {
   auto& watcher = seat->second.watcher;
   if (!watcher) watcher.emplace(now_, roster_->settings.host_poll, /*new_cluster=*/false);
   watcher->hear(claim, now_);
+  auto& oldest = seat->second.oldest;
+  if (plausible(claim.span) && claim.span.half_width() <= claim.era.refuse &&
+      (!oldest || claim.basis < oldest->basis))
+    oldest = claim;
 }
 
 // To the rules, this is a restart on a disk that has lost its generation.
@@ -227,6 +235,11 @@ bool Scopes::hosts_vouched(ScopeKey key) const {
   const auto seat = seats_.find(key);
   return seat != seats_.end() && seat->second.holder.vouches_for_hosts &&
          silence(seat->second.holder) < roster_->settings.takeover_after;
+}
+
+std::optional<ClusterTime> Scopes::tied_at(ScopeKey key) const {
+  const auto seat = seats_.find(key);
+  return seat != seats_.end() ? seat->second.tied_at : std::nullopt;
 }
 
 bool Scopes::sure(ScopeKey key) const {

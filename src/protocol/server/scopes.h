@@ -52,6 +52,7 @@ class Scopes {
   std::optional<Records> take_records(const std::function<ScopeSpans()>& spans);
   void on_saved(ByteView records, Mail& out);
 
+  std::optional<ClusterTime> tied_at(ScopeKey key) const;
   bool sure(ScopeKey key) const;
   bool hosts_vouched(ScopeKey key) const;
   std::vector<ScopeSteering> status() const;
@@ -77,6 +78,8 @@ class Scopes {
     std::unique_ptr<ScopeSteerer> steerer;
     std::optional<quorum::Watcher> watcher;
     bool keeps_time = false;
+    std::optional<ClusterTime> tied_at;  // as in the holder's last claim
+    std::optional<HostClaim> oldest;     // the readable one with the lowest basis, in this outage
     LocalTime rests_until;
     LocalTime next_try = kNever;
   };
