@@ -3,9 +3,11 @@
 // Plays a scenario on the product's own state machines, in simulated time. The same scenario gives
 // the same run.
 
+#include <functional>
 #include <iosfwd>
 
 #include "judge/report.h"
+#include "protocol/cluster/status.h"
 
 namespace sc::lab {
 
@@ -16,6 +18,8 @@ struct SimOptions {
   Duration trace_every = 1s;         // between lines on every server; under 100 ms, frames too
   std::ostream* progress = nullptr;  // gets a line every few seconds of a long run
   Digest* digest = nullptr;          // gets every packet that is sent, and every page
+  std::function<void(const ServerStatus&)>
+      on_status;  // of each server with time, about every second
 };
 
 Report simulate(const Scenario& scenario, const SimOptions& options = {});
