@@ -59,4 +59,33 @@ std::vector<Band> overlapping(const std::vector<Band>& least, const Rooms& room)
   return bands;
 }
 
+std::vector<Band> grown(const std::vector<Band>& least, const Rooms& room) {
+  // How far each edge lies from its center: first the lower ones, and then the upper.
+  const size_t count = least.size();
+  std::vector<Duration> reach(2 * count);
+  const auto move_out = [&](size_t edge, const auto& part_of) {
+    const size_t i = edge % count;
+    reach[edge] = least[i].half_width;
+    for (size_t j = 0; j < count; ++j) {
+      if (j == i) continue;
+      const Duration above = least[i].center - least[j].center;
+      reach[edge] = std::max(reach[edge], edge < count ? part_of(above - room[i][j], count + j)
+                                                       : part_of(-above - room[j][i], j));
+    }
+  };
+  std::set<std::pair<Duration, size_t>, std::greater<>> furthest_first;
+  for (size_t edge = 0; edge < reach.size(); ++edge) {
+    move_out(edge, [](Duration need, size_t /*facing*/) { return need / 2 + 1ns; });
+    furthest_first.emplace(reach[edge], edge);
+  }
+  for (const auto& [shared, edge] : furthest_first)
+    move_out(edge, [&](Duration need, size_t facing) { return need - reach[facing]; });
+  std::vector<Band> bands = least;
+  for (size_t i = 0; i < count; ++i) {
+    const Duration shift = (reach[count + i] - reach[i]) / 2;
+    bands[i] = {least[i].center + shift, std::max(reach[i] + shift, reach[count + i] - shift)};
+  }
+  return bands;
+}
+
 }  // namespace sc

@@ -23,6 +23,8 @@ std::vector<Band> midpoints(size_t count, const Rooms& room);
 std::vector<Band> best_centers(size_t count, const Rooms& room);
 // Widens each about its center until they all overlap.
 std::vector<Band> overlapping(const std::vector<Band>& least, const Rooms& room);
+// The same, but each edge moves out only as far as the links on its side need.
+std::vector<Band> grown(const std::vector<Band>& least, const Rooms& room);
 // The narrowest band for one anchor that asks nothing of `others`, which are the first anchors'.
 Band fitted(size_t anchor, const std::vector<Band>& others, const Rooms& room);
 
