@@ -22,6 +22,7 @@ struct Judgement {
 struct Precedent {
   Routes routes;
   std::set<ServerId> slow;  // their links strained their last pins, and not their oscillators
+  std::map<ServerId, Duration> geography;  // the half-widths that their links last called for
 };
 
 // Judges those of `reports` that are in the timeline's scope. A site that they call slow stays so.
