@@ -26,7 +26,8 @@ class CutOff : Incident {
       at += overlapping && dice_.chance(0.7) ? dice_.between(0, 1.2) : lasts + 4;
     }
     if (!liar && dice_.chance(0.5)) change_roster();
-    return conclude(length_ + kOperatorSeconds + shape_.short_era_wait());
+    const double ends = !liar && dice_.chance(0.3) ? lose_power() : length_;
+    return conclude(ends + kOperatorSeconds + shape_.short_era_wait());
   }
 
  private:
@@ -88,6 +89,23 @@ class CutOff : Incident {
       ordeal_.unlinked |= kind > 2;
       add(at, lasts, "kill", kind > 2 ? keys + "reboot = true\n" : keys);
     }
+  }
+
+  // Late in the cut the site needs an era of its own, and after the heal it has its ties. Returns
+  // when both the cut and this are over.
+  double lose_power() {
+    ordeal_.unlinked = true;
+    const double at = length_ + dice_.one_of({-2.5, 4.0});
+    const double lasts = dice_.between(0.1, 2);
+    add(at, lasts, "kill", aim("site:" + site_.name) + "reboot = true\n");
+    const double vouched = at + lasts + dice_.between(0.5, 5);
+    if (dice_.chance(0.7)) {
+      add(vouched, -1, "recover",
+          fmt::format("scope = \"site:{}\"\nno_host_survived = true\n", site_.name));
+      if (dice_.chance(0.5))
+        add(vouched + dice_.between(0, 1.5), 0.5, "kill", aim("steerer@" + site_.name));
+    }
+    return std::max(length_, vouched + 2);
   }
 
   void change_roster() {
