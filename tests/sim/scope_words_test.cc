@@ -74,5 +74,26 @@ TEST(ScopeWords, NoEraBeginsWhileOneServerCanReadTheLast) {
   EXPECT_TRUE(report.passed()) << to_text(report);
 }
 
+// The restored servers steer the region as it once was, which the judge rightly reports.
+TEST(Strays, GiveNoRegionWhoseServersHaveChangedSince) {
+  const Report report = simulate(parse_scenario(R"(
+    duration_s = 110
+    settings = {feature_level = 4}
+    site = [{name = "a", servers = 3, hosts = 3}, {name = "b", servers = 4, hosts = 2}]
+    link = [{between = ["a", "b"], delay_ms = 0.3}]
+    region = [{name = "r", sites = ["a"]}]
+    clocks = {drift_ppm = 100, pattern = "extremes", wall_error_ms = 100}
+    load = {stamps_per_s = 300, scopes = true}
+    fault = [
+      {at_s = 2, do = "regions", region = [{name = "r", sites = ["a", "b"]}]},
+      {at_s = 10, do = "cut", between = ["a", "b"]},
+      {at_s = 12, do = "kill", target = "nodes:s1,s2,s3", reboot = true, disk = "old", for_s = 1},
+    ])",
+                                                "stale-region.toml")
+                                     .value());
+  EXPECT_GT(report.reads_checked, 0U);
+  EXPECT_EQ(report.order_violations, 0U);
+}
+
 }  // namespace
 }  // namespace sc::lab

@@ -11,6 +11,8 @@ constexpr uint32_t kTries = 3;
 constexpr Duration kBetweenTries = 60ms;
 constexpr Duration kBetweenLaterInquiries = 5s;
 constexpr Duration kAfterAnAnswer = 1min;  // from all of them
+// More versions of the roster than can pass between two replies of one server.
+constexpr size_t kMostLayouts = 16;
 
 // A clock that went back must not put anything off.
 bool passed(Duration length, LocalTime since, LocalTime now) {
@@ -37,7 +39,7 @@ void Trust::resume(const HostMemory& memory, const PerScope<Era>& eras,
 HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) const {
   HostReply rest{.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
   if (!reply.own_scopes || !memory_.own_scopes) return rest;
-  const auto* its = std::ranges::find(layouts_, reply.roster_version, &Layout::roster_version);
+  const auto its = std::ranges::find(layouts_, reply.roster_version, &Layout::roster_version);
   if (its == layouts_.end() || its->servers.site != memory_.home_servers.site) return rest;
   if (!compared_ && reply.directory) {
     rest.directory = reply.directory;
@@ -58,11 +60,19 @@ HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) co
   return rest;
 }
 
-Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
-  if (reply.directory) {
-    if (layouts_[0].roster_version != reply.roster_version) layouts_[1] = layouts_[0];
-    layouts_[0] = {reply.roster_version, reply.directory->home_servers};
+void Trust::note_layout(const HostReply& reply) {
+  auto known = std::ranges::find(layouts_, reply.roster_version, &Layout::roster_version);
+  if (known == layouts_.end()) {
+    if (!reply.directory) return;
+    if (layouts_.size() < kMostLayouts) layouts_.emplace_back();
+    known = layouts_.end() - 1;
   }
+  if (reply.directory) *known = {reply.roster_version, reply.directory->home_servers};
+  std::rotate(layouts_.begin(), known, known + 1);
+}
+
+Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
+  if (reply.own_scopes) note_layout(reply);
   if (is_stray(reply)) {
     reply = what_a_stray_may_say(reply, asked);
     return Verdict::not_member;

@@ -108,6 +108,7 @@ class Trust {
     ScopeServers servers;
   };
 
+  void note_layout(const HostReply& reply);
   bool is_stray(const HostReply& reply) const { return reply.changes.held < memory_.saved_changes; }
   // Rules 1 and 2: `used` if the reply's time counts. `asked` is the server that should have sent
   // it, or 0 for any. A stray's reply is emptied, so that nothing else can be learnt from it.
@@ -144,8 +145,8 @@ class Trust {
   LocalTime inquired_;
   std::vector<Floor> floors_;
   std::vector<Stranger> strangers_;
-  uint32_t listed_servers_ = 0;    // of its site, by the directory of that which is in use
-  std::array<Layout, 2> layouts_;  // the last two that directories have shown
+  uint32_t listed_servers_ = 0;  // of its site, by the directory of that which is in use
+  std::vector<Layout> layouts_;  // as directories have shown them, the last that was of use first
   uint32_t revision_ = 0;
   uint32_t tries_ = 0;
   bool ready_ = false;
