@@ -13,7 +13,6 @@ constexpr int kNiceSteps = 4;
 constexpr size_t kBacklog = 16;
 // The kernel answers several times as fast as a thread, but less narrowly. So it gets leases only
 // from a backlog or this load on, which is still too low to slow hosts down, and until the next.
-// Follow-ups stop for as long.
 constexpr double kCrowdedLoad = 0.5;
 constexpr double kCalmLoad = 0.2;
 // Renewing this often takes a fifth of a core. A server that is slowing its hosts down costs them
@@ -134,7 +133,7 @@ void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue) {
   // A reply's wait for those ahead of it in one system call is width for its host. So each goes
   // alone, until a backlog makes the calls that it saves worth more.
   const size_t group = batch.size() >= kBacklog ? batch.size() / 4 : 1;
-  responder_.offer_follow_ups(!crowded_ && !queue && group == 1);
+  responder_.offer_follow_ups(spare_room_.any() && !queue && group == 1);
   for (size_t first = 0; first < batch.size(); first += group) {
     answer(batch.subspan(first, std::min(group, batch.size() - first)), queue, *arrived_by,
            briefing);
@@ -205,12 +204,13 @@ void ReplyThread::report_load(Duration busy, Duration over) {
     busy += work.busy;
   }
   const double load = static_cast<double>(busy.count()) / static_cast<double>(over.count());
-  crowded_ =
-      load + 1.0 * std::exchange(following_up_, 0ns) / over > (crowded_ ? kCalmLoad : kCrowdedLoad);
+  crowded_ = load > (crowded_ ? kCalmLoad : kCrowdedLoad);
   last_key_.reset();
   responder_.on_load(load, over);
+  const Duration extra = std::exchange(following_up_, 0ns);
+  spare_room_.on_load(load + 1.0 * extra / over, responder_.pace() > 0ns, over);
   counts_.responder = responder_.counts();
-  counts_.busy += busy;
+  counts_.busy += busy + extra;
   counts_.requests_per_s =
       static_cast<double>(counts_.replies() - before) / std::chrono::duration<double>(over).count();
   published_counts_.put(counts_);

@@ -15,6 +15,7 @@
 #include "programs/server_daemon/handoff.h"
 #include "protocol/responder/admission.h"
 #include "protocol/responder/responder.h"
+#include "protocol/responder/spare_room.h"
 
 namespace sc {
 
@@ -99,6 +100,7 @@ class ReplyThread {
   const UdpSocket* common_;  // also sends all replies
   const UdpSocket* ticketed_;
   FollowUps follow_ups_;
+  SpareRoom spare_room_;
   bool stamps_due_ = false;
   Duration following_up_{};  // in this load period
   std::vector<XdpSource> sources_;
