@@ -45,6 +45,10 @@ Duration Scopes::silence(const Holder& holder) const {
   return now_ - holder.heard - (holder.standby ? standby_period(roster_->settings) : 0ns);
 }
 
+Duration Scopes::patience(const Holder& holder) const {
+  return holder.patience.value_or(roster_->settings.takeover_after);
+}
+
 void Scopes::on_message(ServerId from, const Join& join, Mail& out) {
   if (!roster_ || !has(join.electorate.all(), self_)) return;
   Seat& seat = seat_of(join.key);
@@ -52,8 +56,7 @@ void Scopes::on_message(ServerId from, const Join& join, Mail& out) {
   const auto order = join.electorate.generation <=> seat.voter.record().electorate.generation;
   // One on standby gives way to anybody. The others are a majority, and know better.
   const bool taken = holder.server != 0 && holder.server != from && !holder.standby &&
-                     silence(holder) < roster_->settings.takeover_after &&
-                     !join.bid.beats(holder.bid);
+                     silence(holder) < patience(holder) && !join.bid.beats(holder.bid);
   if (std::is_lt(order) || (std::is_eq(order) && taken)) return;
   // One that can't hear the answers would never be backed, and must not keep others from trying.
   const auto unused = seat.unused_since.find(from);
@@ -91,7 +94,7 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   if (seat.oldest && seat.oldest->basis <= claim.tied_at) claimed->survivor = seat.oldest->from;
   out.letters.push_back({from, *claimed});
   if (claimed->result == Claimed::Result::void_token) return false;
-  seat.holder = {from, claim.bid, now_, claim.standby, claim.hosts_vouched};
+  seat.holder = {from, claim.bid, now_, claim.standby, claim.hosts_vouched, claim.patience};
   seat.awaits_disk.reset();
   if (claimed->result == Claimed::Result::saving) seat.awaits_disk = claim;
   seat.tied_at = claim.tied_at;
@@ -170,7 +173,8 @@ void Scopes::contend(ScopeKey key, Seat& seat, const ClusterView& cluster) {
   if (renews || !eligible) seat.steerer.reset();
   seat.next_try = kNever;
   if (seat.steerer || !eligible) return;
-  const Duration turn = takeover + takeover / 10 * std::min(rank, kMostTurns);
+  const Duration wait = patience(seat.holder);
+  const Duration turn = wait + wait / 10 * std::min(rank, kMostTurns);
   const LocalTime due = std::max(now_ - silence(seat.holder) + turn, seat.rests_until);
   if (now_ < due && !renews) {
     seat.next_try = due;
@@ -178,7 +182,8 @@ void Scopes::contend(ScopeKey key, Seat& seat, const ClusterView& cluster) {
   }
   seat.steerer = std::make_unique<ScopeSteerer>(
       self_, key, electorate, rank, seat.anchors.empty() ? cluster.frame->anchors : seat.anchors,
-      random_(), now_);
+      Cadence::Predecessor{seat.holder.server, seat.holder.heard, seat.holder.patience}, random_(),
+      now_);
 }
 
 std::vector<ScopeReport> Scopes::step(const ClusterView& cluster, Mail& out) {

@@ -65,6 +65,7 @@ class Scopes {
     LocalTime heard;
     bool standby = false;
     bool vouches_for_hosts = false;
+    std::optional<Duration> patience;  // as in its last claim
   };
 
   struct Seat {
@@ -87,6 +88,7 @@ class Scopes {
   Seat& seat_of(ScopeKey key);
   ScopeSteerer* steerer_of(ScopeKey key);
   Duration silence(const Holder& holder) const;
+  Duration patience(const Holder& holder) const;
   void follow(const ClusterView& cluster);
   void contend(ScopeKey key, Seat& seat, const ClusterView& cluster);
 
