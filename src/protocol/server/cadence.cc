@@ -42,9 +42,7 @@ void Cadence::on_commit(const Frame& frame) {
   const bool narrow = std::ranges::all_of(frame.timelines.front().rows, [&](const Row& row) {
     return !frame.is_fresh(row) || row.pin.half_width() <= kWidestBriskPin;
   });
-  static const bool off = std::getenv("NO_BRISK");
-  brisk_until_ =
-      !off && narrow && usual_period_ <= usual_patience_ / 4 ? now_ + usual_patience_ : now_;
+  brisk_until_ = narrow && usual_period_ <= usual_patience_ / 4 ? now_ + usual_patience_ : now_;
 }
 
 // A frame waits one more period for a silent anchor, so a roll call then comes between.
