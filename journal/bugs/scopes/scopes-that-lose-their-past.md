@@ -1,8 +1,8 @@
 # At level 4, a scope began anew without allowing for its past
 
 Found by reading the code against [the rules](../../../spec/scopes.md), and reproduced in the simulator. Five scenarios broke order although
-every operator's word was true, and two left hosts without a scope for good. **One of those two is open.**
-The mended ones are in `tests/sim/faults/scopes/`.
+every operator's word was true, and two left hosts without a scope for good.
+They are in `tests/sim/faults/scopes/`.
 
 | scenario | before | cause | rule |
 | --- | --- | --- | --- |
@@ -23,10 +23,7 @@ The cost is that a scope which is refused a birth waits for an era. That include
 - Keeping the register's copy of the horizon up to date costs a save a minute for each scope that leads, and fails after a longer cut.
 - One lead for both uses would count twice whatever the cluster's time leads the wall clocks by.
 
-## Open
+## The last two
 
-- [`site-takes-a-lower-era-number.toml`](site-takes-a-lower-era-number.toml): a site's servers lose their disks after an era that began in a cut, and take the cluster's lower number. Its hosts refuse
-  that for good. **The judge is blind to it:** the file passes, even with `site_headline_half_width_ms = 5`. So it lies here, and not among the cases that must end wrong.
-  By reading, the same befalls a host that is cut off for all of a region's absence. The likely rule is that a host forgets a scope's era once no server has given it for one wait.
-- By reading, the lead over the cluster helps only new voters that can read cluster time when they begin the era. Cut off, they still go by their own wall clocks.
-- No scenario needs the cluster's saved horizon alone, for a steerer whose disk lacks the step.
+A site that lost its disks took the cluster's lower number, and new voters that were cut off dated an era by their own wall clocks.
+[Both are mended](../../what-a-scopes-disks-cannot-show.md). No scenario needs the cluster's saved horizon alone, for a steerer whose disk lacks the step.
