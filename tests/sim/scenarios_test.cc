@@ -77,15 +77,23 @@ TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
   EXPECT_EQ(actions.size(), static_cast<size_t>(Action::recover) + 1);
 }
 
-using Seeds = testing::TestWithParam<uint64_t>;
+using Seeds = testing::TestWithParam<std::tuple<uint32_t, uint64_t>>;
 
 TEST_P(Seeds, KeepEveryPromise) {
-  const SwarmResult result = run_swarm({.first = GetParam(), .seeds = 50, .jobs = 2});
+  SwarmOptions options{.seeds = 50, .jobs = 2};
+  std::tie(options.feature_level, options.first) = GetParam();
+  const SwarmResult result = run_swarm(options);
   EXPECT_THAT(result.failures, IsEmpty());
   EXPECT_GT(result.counts.at("faults"), 200U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Swarm, Seeds, testing::Range<uint64_t>(1, 300, 50));
+// Clusters that were upgraded stay below own scopes until an operator raises their level.
+INSTANTIATE_TEST_SUITE_P(Swarm, Seeds,
+                         testing::Combine(testing::Values(kDatedErasLevel),
+                                          testing::Range<uint64_t>(1, 300, 50)));
+INSTANTIATE_TEST_SUITE_P(OwnScopesSwarm, Seeds,
+                         testing::Combine(testing::Values(kOwnScopesLevel),
+                                          testing::Range<uint64_t>(301, 400, 50)));
 
 }  // namespace
 }  // namespace sc::lab
