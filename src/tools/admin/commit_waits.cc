@@ -41,14 +41,25 @@ Duration poll_age(const Settings& settings, Duration poll) {
          drift(std::max(poll / 4, poll / 2 - kDelay), settings.oscillator_ppm + settings.slew_ppm);
 }
 
-// A host keeps the second-best of its exchanges, each of which has drifted since. If jitter is
-// exponential and far over the drift d between two of them, that is late by the root of
-// 2 * 1.68 * jitter * d, where 1.68 is the median time to a Poisson process's second event.
+// Nodes keep their best messages until drift has made newer ones better. With exponential jitter,
+// those that are late by under x come as a Poisson count of mean x * x / (2 * jitter * aging),
+// where `aging` is the drift between two exchanges. These means give even odds of one, and of two.
+constexpr double kBest = 0.69;
+constexpr double kSecondBest = 1.68;
+
+Duration lateness_of(double rank, Duration jitter, Duration aging) {
+  return Duration{std::llround(std::sqrt(2 * rank * (jitter / 1.0ns) * (aging / 1.0ns)))};
+}
+
+// A server's link is its best exchange, and a host's edge its second-best.
 Duration host_hop(const Settings& settings, Duration poll, const LocalTrip& trip) {
-  const Duration jitter = std::max(trip.usual - trip.least, 0ns) / 2;
-  const Duration between = drift(poll / 2, 2 * settings.oscillator_ppm + settings.slew_ppm);
-  const Duration lucky{std::llround(std::sqrt(2 * 1.68 * (jitter / 1.0ns) * (between / 1.0ns)))};
-  return trip.least / 2 + std::min(jitter, lucky);
+  const Duration link_aging = drift(settings.frame_period, 2 * settings.oscillator_ppm);
+  const Duration host_aging = drift(poll / 2, 2 * settings.oscillator_ppm + settings.slew_ppm);
+  const Duration beyond_link = std::max(trip.usual - trip.least, 0ns) / 2;
+  Duration jitter = beyond_link;
+  for (int step = 0; step < 3; ++step)
+    jitter = std::min(beyond_link + lateness_of(kBest, jitter, link_aging), trip.usual / 2);
+  return trip.usual / 2 - jitter + std::min(jitter, lateness_of(kSecondBest, jitter, host_aging));
 }
 
 void add_scope(const Roster& roster, const Geography& geography, const Region* region,

@@ -15,7 +15,7 @@ constexpr LocalTrip kQuietLocalTrip{40us, 40us};
 
 // Of one way, on average. Nodes drop a floor that a round trip has beaten.
 Duration beyond_floor(const SitePair& pair) {
-  return pair.round_trip / 2 - (pair.floor_is_beaten() ? 0ns : pair.floor);
+  return (pair.round_trip + pair.lateness) / 2 - (pair.floor_is_beaten() ? 0ns : pair.floor);
 }
 
 // The delay beyond the floors from each of some sites to each other, by the best chain of them.

@@ -20,6 +20,13 @@ namespace {
 // Stamps that are nearer than this to the date read as dates.
 constexpr Duration kLeadWorthTelling = 1s;
 
+template <class T>
+Duration median_of(const std::vector<T>& all, Duration T::* part) {
+  auto values = mapped(all, part);
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
 void add_server(Serving& sum, const ServerStatus* status, Scope scope, ScopeId id) {
   ++sum.servers;
   const auto time = status != nullptr ? time_in(*status, scope) : std::nullopt;
@@ -302,10 +309,10 @@ std::vector<SitePair> measured_pairs(const ClusterView& view) {
   }
   std::vector<SitePair> pairs;
   pairs.reserve(reports.size());
-  for (auto& [sites, all] : reports) {
-    std::ranges::sort(all, {}, &SitePair::skew);
-    pairs.push_back(std::ranges::min(all, {}, &SitePair::round_trip));
-    pairs.back().skew = all[all.size() / 2].skew;
+  for (const auto& [sites, all] : reports) {
+    SitePair& pair = pairs.emplace_back(std::ranges::min(all, {}, &SitePair::round_trip));
+    pair.skew = median_of(all, &SitePair::skew);
+    pair.lateness = median_of(all, &SitePair::round_trip) - pair.round_trip;
   }
   return ranked(std::move(pairs), view.roster);
 }
@@ -318,11 +325,9 @@ Geography geography_of(const ClusterView& view) {
     if (member != nullptr && status.local_trip.usual > 0ns)
       trips[member->site].push_back(status.local_trip);
   }
-  for (auto& [site, all] : trips) {
-    for (const auto part : {&LocalTrip::least, &LocalTrip::usual}) {
-      std::ranges::sort(all, {}, part);
-      geography.local_trips[site].*part = all[all.size() / 2].*part;
-    }
+  for (const auto& [site, all] : trips) {
+    geography.local_trips[site] = {median_of(all, &LocalTrip::least),
+                                   median_of(all, &LocalTrip::usual)};
   }
   return geography;
 }
