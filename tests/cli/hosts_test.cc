@@ -119,6 +119,35 @@ TEST(Hosts, TwoWithOneIdentityFailTheCheckUntilOneIsGoneAndTheyAreForgotten) {
       [&] { return states(cluster, {"hosts", "--json", "--all"}) == Words{"h1 ok", "vm ok"}; }));
 }
 
+// The rates are far enough apart for a machine whose own oscillator is 30 ppm off.
+TEST(Hosts, AnOscillatorThatIsOutOfBoundIsNamedEverywhereUntilItIsSound) {
+  const TestCluster cluster({.hosts = 2, .drift_ppm = 0});
+  const Path file = Path(cluster.manifest().at("runtime_dir")) / "clocks";
+  SoftwareClocks clocks = must(SoftwareClocks::open_or_create(file, 2 + 256));
+  clocks.set_rate(0, 180);
+  clocks.set_rate(1, -60);
+  ASSERT_TRUE(eventually([&] { return states(cluster) == Words{"h1 bad_oscillator"}; }, 90s));
+  const auto listed = cluster.admin({"hosts", "--all", "--json"}).json().at("hosts");
+  for (const auto& [host, ppm] : {std::pair{0, 180}, std::pair{1, -60}}) {
+    const auto rate = listed.at(host).at("oscillator").at("against_servers");
+    EXPECT_NEAR(rate.at("ppm"), ppm, rate.at("uncertainty_ppm"));
+  }
+  const auto says = [&](const char* command, const char* words) {
+    return eventually([&] {
+      return ended(run({program("spanclock"), command, "--page", cluster.page()}), 0, words);
+    });
+  };
+  EXPECT_TRUE(says("why", "the oscillator of this host is outside oscillator_ppm"));
+  EXPECT_TRUE(says("metrics", "spanclock_host_oscillator_out_of_bound 1"));
+  EXPECT_TRUE(says("metrics", R"(spanclock_host_oscillator_rate_ppm{against="servers"} 1)"));
+  EXPECT_TRUE(eventually([&] {
+    return testing::Value(must(read_file(cluster.node("h1").at("log").get<std::string>())),
+                          HasSubstr("alarm: the oscillator"));
+  }));
+  clocks.set_rate(0, 0);
+  EXPECT_TRUE(eventually([&] { return states(cluster).empty(); }, 90s));
+}
+
 TEST(Hosts, AJumpIsListedAndANameStaysText) {
   const TestCluster cluster({.drift_ppm = 0});
   const Running odd({program("spanclock-agent"), "--config", cluster.dir() / "hosts/a/agent.toml",

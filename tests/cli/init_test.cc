@@ -182,6 +182,31 @@ TEST_F(Init, WarnsOfAGeographyThatCannotMeetThePromise) {
                     "can't meet 5 ms"));
 }
 
+TEST_F(Init, ShowsEachSitesWaitUnderEachPlacementWithItsCommand) {
+  Words flags{"--round-trip", "a,b,1",  "--round-trip", "a,c,16",
+              "--round-trip", "b,c,16", "--region",     "east,a,b"};
+  const std::string text = init("aaabbbccc", flags).out;
+  for (const char* row : {"in the region's scope +6.. µs +6.. µs +-",
+                          "in the cluster's scope +8.1. ms +8.1. ms +8.1. ms",
+                          "with east favoured +6.. µs +6.. µs +15.. ms",
+                          "with east favoured +spanclock settings set --anchor-sites a,b\n",
+                          "--place a,LAT,LON --place b,LAT,LON --place c,LAT,LON", "is a guess"})
+    EXPECT_THAT(text, testing::ContainsRegex(row));
+  flags.insert(flags.end(), {"--anchor-sites", "c", "--round-trip", "c,c,2", "--json"});
+  const auto waits = init("aaabbbccc", flags).json().at("commit_waits");
+  EXPECT_TRUE(waits.at(0).at("command").is_null());
+  EXPECT_NEAR(waits.at(0).at("sites").at(2).at("cluster_ns"), 3.1e6, 0.1e6);
+  EXPECT_EQ(waits.at(1).at("command"), "spanclock settings set --anchor-all-sites");
+  EXPECT_THAT(init("aaabbbccc", {"--round-trip", "a,b,1"}).out,
+              testing::ContainsRegex("in the cluster's scope +[?] +[?] +[?]"));
+}
+
+TEST_F(Init, CountsOnTheBestChainOfSites) {
+  EXPECT_TRUE(ended(init("aaabbbccc", {"--round-trip", "a,b,4", "--round-trip", "b,c,8",
+                                       "--round-trip", "a,c,40"}),
+                    0, "3 ms at best"));
+}
+
 TEST_F(Init, ProposesTheHalfWidthToExpectOfEachScope) {
   Words flags{"--round-trip", "a,b,40", "--round-trip", "a,c,200", "--region", "west,a,b"};
   EXPECT_THAT(init("aaabbbccc", flags).err, AllOf(HasSubstr("--expected-half-width cluster,63`"),
