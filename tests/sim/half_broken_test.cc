@@ -94,14 +94,18 @@ std::string fault(std::string_view keys) {
   return fmt::format("{{at_s = {}, for_s = {}, {}}},", kBegins, kEnds - kBegins, keys);
 }
 
-std::string slower(char site, double out_ms, double in_ms, double jitter_ms = 0.1) {
+constexpr char kEverySite = '*';
+
+std::string slower(char site, double out_ms, double in_ms, double jitter_ms = 0.1,
+                   int loss_percent = 0) {
   std::string faults;
   for (const auto& [from, to, there, back] : kRoutes) {
-    if (from != site && to != site) continue;
-    faults += fault(
-        fmt::format("do = 'link', between = ['{}', '{}'], delay_ms = [{}, {}], jitter_ms = {}",
-                    from, to, there + (from == site ? out_ms : in_ms),
-                    back + (from == site ? in_ms : out_ms), jitter_ms));
+    if (from != site && to != site && site != kEverySite) continue;
+    faults +=
+        fault(fmt::format("do = 'link', between = ['{}', '{}'], delay_ms = [{}, {}], jitter_ms = "
+                          "{}, loss_percent = {}",
+                          from, to, there + (from == site ? out_ms : in_ms),
+                          back + (from == site ? in_ms : out_ms), jitter_ms, loss_percent));
   }
   return faults;
 }
@@ -140,6 +144,8 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         Case{"Bufferbloat", "abc", slower('d', 80, 0, 5)},
         Case{"BufferbloatAtTheSteerer", "bcd", slower('a', 80, 0, 5)},
+        Case{"DeepBufferbloat", "abc", slower('d', 700, 0, 20)},
+        Case{"DeepBufferbloatAtTheSteerer", "bcd", slower('a', 150, 150, 20)},
         Case{"LongerRoutes", "abc", slower('d', 8, 8)},
         Case{"SlightlyLongerRoutes", "abc", slower('d', 1, 1)},
         Case{"LongerRoutesAndTakeovers", "abd",
@@ -167,6 +173,24 @@ TEST(SlowRoutes, AreSharedOnceTheOperatorSetsTheAnchorSites) {
       slower('d', 1, 1) + "{at_s = 12, for_s = 0.2, do = 'anchor-sites', sites = ['a', 'c', 'd']}");
   EXPECT_GT(outcome.widest_ms("d", 10, 12), outcome.widest_ms("c", 10, 12) + 0.7);
   EXPECT_NEAR(outcome.widest_ms("d", 22), outcome.widest_ms("c", 22), 0.2);
+}
+
+TEST(Steering, LeavesBadLinksOnce) {
+  for (const std::string& faults :
+       {slower('a', 0, 0, 0.1, 60), slower('a', 40, 40, 20, 40),
+        fault("do = 'lag', target = 'nodes:s1', delay_ms = 100, jitter_ms = 10")}) {
+    const Outcome outcome = play(faults);
+    EXPECT_EQ(outcome.times_of("its links are slow or lose packets").size(), 1U) << faults;
+    EXPECT_LT(outcome.widest_ms("bcd"), 5) << faults;
+    EXPECT_LT(outcome.widest_ms("bcd", kBegins + 3), kBystanderMs) << faults;
+    EXPECT_LT(outcome.after_the_heal_ms("abcd"), kCalmMs) << faults;
+  }
+}
+
+TEST(Steering, StaysWhereNoPlaceIsBetter) {
+  for (const std::string& faults : {slower(kEverySite, 0, 0, 0.1, 40),
+                                    slower(kEverySite, 80, 80, 10), slower('d', 0, 0, 0.1, 60)})
+    EXPECT_THAT(play(faults).report.takeovers, IsEmpty()) << faults;
 }
 
 TEST(SteppedSite, DragsNoOtherAlong) {

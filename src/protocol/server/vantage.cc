@@ -12,7 +12,7 @@ constexpr Duration kHarmless = 25ms;
 // Another place must be so many times better.
 constexpr int kAdvantage = 4;
 // One stall shows in a round or two, however long it was.
-constexpr Duration kMostPerRound = 250ms;
+constexpr Duration kMostPerRound = 125ms;
 constexpr Duration kWorthAMove = 3 * kMostPerRound;
 // A delay that a term has in its first rounds may be the load of steering, which would move too.
 constexpr int kFirstRounds = 20;
