@@ -133,6 +133,15 @@ TEST_F(OwnScopes, EachScopeComesFromASiteThatHasIt) {
   EXPECT_LT(widest(Scope::site), kHealthyWidth);
 }
 
+TEST_F(OwnScopes, HostsKeepTheirSitesSpanOnlyWhileNoSiteGivesTime) {
+  for (const size_t gone : {1, 2, 3, 4, 5}) remove_server(gone);
+  change_settings([](Settings& settings) { settings.unmasked_sites.clear(); });
+  EXPECT_LT(widest(Scope::site), 3ms);
+  add_servers("b", 3);
+  run(5s);
+  EXPECT_FALSE(span(hosts[0], Scope::site));
+}
+
 TEST_F(OwnScopes, AServerThatLacksAScopeIsPassedOver) {
   for (const Scope scope : {Scope::cluster, Scope::site}) {
     servers[0].half_width = 1us;
