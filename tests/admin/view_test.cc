@@ -25,8 +25,19 @@ ClusterView two_sites() {
         .span = Span{ClusterTime{0ms}, ClusterTime{8ms}},
         .scopes = {{Scope::site, member.site_id(), Span{}.padded(50us)}},
         .anchors = {{id_of("east"), id_of("e1")}, {id_of("west"), id_of("w1")}}};
+    view.statuses[member.id()].steering = {
+        {.key = {Scope::site, member.site_id()}, .steered = true}};
   }
   return view;
+}
+
+TEST(View, NamesNoRemedyForAScopeWhileTheClusterHasNoTimeEither) {
+  ClusterView view = two_sites();
+  view.roster.settings.feature_level = kOwnScopesLevel;
+  for (auto& [id, status] : view.statuses) status.steering.front().steered = false;
+  EXPECT_EQ(summarize_waits(view).size(), 2);
+  for (auto& [id, status] : view.statuses) status.span.reset();
+  EXPECT_TRUE(summarize_waits(view).empty());
 }
 
 TEST(View, ASiteIsAsWideAsItsWidestServer) {
