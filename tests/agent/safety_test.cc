@@ -348,22 +348,38 @@ TEST(Safety, AnOffsetFromUtcEndsWithItsEra) {
   EXPECT_EQ(agent.utc(), UtcOffset::unknown({}));
 }
 
-TEST(Safety, AServerThatLacksASavedChangeIsNeitherBelievedNorToldTheTime) {
-  Site site(3, 20);
+// At each feature level on either side of own scopes.
+class Strays : public testing::TestWithParam<uint32_t> {
+ protected:
+  static bool own_scopes() { return GetParam() >= kOwnScopesLevel; }
+  // In all scopes that strays can steer. A site's voters let no second history arise.
+  static void go_astray(FakeServer& server, uint64_t era) {
+    server.changes = {};
+    server.wants_handback = true;
+    if (own_scopes()) server.own_eras[Scope::site] = server.era;
+    server.era.id = era;
+    (own_scopes() ? server.cluster_error : server.error) = 1s;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Levels, Strays, testing::Values(kOwnScopesLevel - 1, kOwnScopesLevel));
+
+TEST_P(Strays, AServerThatLacksASavedChangeIsNeitherBelievedNorToldTheTime) {
+  Site site(3, 20, GetParam());
   for (FakeServer& server : site.servers) server.changes = {4, 4};
   site.run(1s);
   FakeServer& stray = site.servers[0];
-  stray.changes = {};
-  stray.era.id = 2;
-  stray.error = 1s;
+  go_astray(stray, 2);
   stray.oscillator = 2;
-  stray.wants_handback = true;
-  EXPECT_TRUE(healthy(site.run(5s)));
+  // While it gives the site's time it keeps its turns, as a liar does.
+  EXPECT_TRUE(healthy(site.run(5s), (own_scopes() ? 2 : 1) * kHealthyWidth));
   site.servers[1].up = site.servers[2].up = false;
   EXPECT_EQ(site.run(30s).wrong, 0);
   ASSERT_FALSE(stray.handbacks.empty());
   for (const Handback& handback : stray.handbacks) {
-    ASSERT_NE(handback.echo_replied.value_or(Instant{}).oscillator, stray.oscillator);
+    if (handback.echo_replied.value_or(Instant{}).oscillator != stray.oscillator) continue;
+    ASSERT_TRUE(own_scopes());
+    ASSERT_EQ(handback.times.cluster().echo_latest, ClusterTime{});
   }
 }
 
@@ -431,15 +447,11 @@ TEST(Safety, AHostLeavesTheEraOfServersThatLackedASavedChange) {
   EXPECT_TRUE(healthy(site.run(1s)));
 }
 
-TEST(Safety, ARestartedAgentStillShunsAStrayAndTellsItWhy) {
-  Site site(3, 5);
+TEST_P(Strays, ARestartedAgentStillShunsAStrayAndTellsItWhy) {
+  Site site(3, 5, GetParam());
   for (FakeServer& server : site.servers) server.changes = {4, 4};
   site.run(1s);
-  for (FakeServer& server : site.servers) {
-    server.changes = {};
-    server.error = 1s;
-    server.wants_handback = true;
-  }
+  for (FakeServer& server : site.servers) go_astray(server, kEra.id);
   for (FakeHost& host : site.hosts) site.restart(host);
   EXPECT_TRUE(healthy(site.run(3s), 2ms));
   ASSERT_FALSE(site.servers[0].handbacks.empty());
@@ -459,15 +471,17 @@ TEST(Safety, ARestartedAgentStillLeavesTheEraOfStrays) {
   EXPECT_EQ(site.hosts[0].agent.published().era.id, 1);
 }
 
-TEST(Safety, AClusterRestoredWholeIsBelievedOnceTheSpanIsOfNoUse) {
-  Site site(3, 1);
+TEST_P(Strays, AClusterRestoredWholeIsBelievedOnceTheSpanIsOfNoUse) {
+  Site site(3, 1, GetParam());
   for (FakeServer& server : site.servers) server.changes = {4, 4};
   site.run(1s);
   for (FakeServer& server : site.servers) server.changes = {};
   site.run(700s);
-  EXPECT_EQ(site.hosts_in(AgentState::coasting), 1);
+  EXPECT_EQ(site.hosts_in(own_scopes() ? AgentState::synced : AgentState::coasting), 1);
+  EXPECT_GT(site.span(site.hosts[0]).value().half_width(), 240ms);
   site.run(20s);
   EXPECT_EQ(site.hosts_in(AgentState::synced), 1);
+  EXPECT_TRUE(healthy(site.run(1s)));
 }
 
 TEST(Safety, AChangeThatWasNeverSavedIsHeldAgainstNobody) {

@@ -20,7 +20,9 @@ inline testing::AssertionResult healthy(const Seen& seen, Duration width = kHeal
 
 // One site, a second after its hosts started.
 struct Site : World {
-  Site(size_t server_count, size_t host_count) {
+  Site(size_t server_count, size_t host_count, uint32_t level = kFoundingLevel) {
+    if (level != kFoundingLevel)
+      change_settings([&](Settings& settings) { settings.feature_level = level; });
     add_servers("a", server_count);
     add_hosts("a", host_count);
     run(1s);

@@ -235,7 +235,8 @@ void World::answer(const Packet& request, Duration arrived) {
   const PerScope<ScopeId> ids = service.roster->settings.scopes_of(service.site);
   for (const Scope scope : kScopes) {
     if (!server.has_time || server.lacks[scope] || ids[scope] == 0) continue;
-    const ClusterTime center = truth(scope) + server.error;
+    const ClusterTime center =
+        truth(scope) + server.error + (scope == Scope::cluster ? server.cluster_error : 0ns);
     const Duration takeover = server.takeover + (scope == Scope::cluster ? server.cut_off : 0ns);
     service.times[scope] = {
         ids[scope],

@@ -35,7 +35,8 @@ struct FakeServer {
   Duration cut_off{};                     // adds to the half-width in the cluster's scope
   std::optional<ClusterTime> last_frame;  // if no more come
   std::optional<UtcOffset> utc;
-  Duration error{};  // of its time
+  Duration error{};          // of its time
+  Duration cluster_error{};  // adds to that in the cluster's scope
   Duration half_width = 20us;
   Duration takeover{};     // adds to that
   Duration cost{};         // of a request; it works through them one at a time

@@ -44,6 +44,7 @@ class Hosts : public testing::Test {
 
 TEST_F(Hosts, AScopeThatSteersItselfNeedsItsOwnMajorityAndNoOther) {
   stop({0, 1, 3, 4});
+  scenario.settings.feature_level = kOwnScopesLevel - 1;
   EXPECT_EQ(bound(Scope::region), "abcd");
   scenario.settings.feature_level = kOwnScopesLevel;
   EXPECT_EQ(bound(Scope::region), "");

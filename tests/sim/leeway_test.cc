@@ -39,7 +39,9 @@ Scenario three_sites(const std::string& more) {
 // Tells the leeway of faults, with no product.
 class Leeways : public testing::Test {
  protected:
-  Leeways() {
+  explicit Leeways(uint32_t level = kFoundingLevel)
+      : scenario(three_sites(
+            fmt::format("settings.feature_level = {}\nexpect.max_half_width_ms = 5", level))) {
     give_up({});
     run(1s);
   }
@@ -80,13 +82,31 @@ class Leeways : public testing::Test {
 
   const Fault kill{.action = Action::kill};
   const Fault reboot{.action = Action::kill, .reboot = true};
-  const Scenario scenario = three_sites("expect = {max_half_width_ms = 5}");
+  const Scenario scenario;
   const std::vector<Node> nodes = draw_nodes(scenario);
   Leeway leeway{scenario, kOffset, kTrip};
   std::deque<Fault> faults;
   std::vector<Strike> strikes;
   RunTime now{};
 };
+
+// The cluster's steerer pins every scope.
+class SharedLeeways : public Leeways {
+ protected:
+  SharedLeeways() : Leeways(kOwnScopesLevel - 1) {}
+};
+
+class OwnLeeways : public Leeways {
+ protected:
+  OwnLeeways() : Leeways(kOwnScopesLevel) {}
+};
+
+TEST_F(OwnLeeways, ACutOffSiteHasItsSteererInReach) {
+  isolate({0, 1, 2, 9, 10, 11});
+  run(60s);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), 0);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::own_voters), kUnbound);
+}
 
 TEST_F(Leeways, AHostWithTwoSteeredServersIsBoundThroughoutAFault) {
   begin(reboot, {0, 3, 6, 7});
@@ -107,7 +127,7 @@ TEST_F(Leeways, AHostOfASiteWithOneRunningServerIsBoundOnlyThroughAnother) {
   EXPECT_EQ(extra_ms(kHostOfB), 0);
 }
 
-TEST_F(Leeways, ACutOffSiteIsBoundByItsOwnVotersWithNoExcess) {
+TEST_F(SharedLeeways, ACutOffSiteIsBoundByItsOwnVotersWithNoExcess) {
   const size_t cut = isolate({0, 1, 2, 9, 10, 11});
   run(60s);
   EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::own_voters), 0);
@@ -129,7 +149,7 @@ TEST_F(Leeways, AMajorityThatIsIsolatedWithItsHostsStillBindsThem) {
   EXPECT_EQ(extra_ms(kHostOfB, Scope::cluster, Ground::in_reach), kUnbound);
 }
 
-TEST_F(Leeways, ACutOffSiteCanNotTestItsOwnFreeze) {
+TEST_F(SharedLeeways, ACutOffSiteCanNotTestItsOwnFreeze) {
   isolate({0, 1, 2, 9, 10, 11});
   suffer({.action = Action::freeze, .lasts = 100ms}, {0, 1, 2}, 100ms);
   run(3s);
@@ -179,7 +199,7 @@ TEST(NetworkLimit, FollowsTheScopeAndWhatWorksOfTheNetwork) {
   EXPECT_NEAR(limit_ms(Scope::cluster), 4 + 6 + 1, 0.1);
 }
 
-TEST_F(Leeways, OneServerIsEnoughWhereThatIsDeclared) {
+TEST_F(SharedLeeways, OneServerIsEnoughWhereThatIsDeclared) {
   leeway.on_settings({.unmasked_sites = {"a"}});
   begin(kill, {0, 1});
   EXPECT_EQ(extra_ms(kHostOfA, Scope::site), 0);
@@ -262,7 +282,7 @@ TEST_F(Leeways, ASiteWithTooFewHostsGetsHalfARoundTripFromOtherSitesAndAWholeFro
   EXPECT_NEAR(extra_ms(kHostOfB), 3 * 0.35, 0.01);
 }
 
-TEST_F(Leeways, ANewRegionMayStartHigherInThatScopeAloneAndCalmTimeAddsNothing) {
+TEST_F(SharedLeeways, ANewRegionMayStartHigherInThatScopeAloneAndCalmTimeAddsNothing) {
   run(1min);
   suffer({.action = Action::regions}, {}, 0s);
   run(3s);
@@ -271,7 +291,7 @@ TEST_F(Leeways, ANewRegionMayStartHigherInThatScopeAloneAndCalmTimeAddsNothing) 
   EXPECT_EQ(extra_ms(kHostOfA), 0);
 }
 
-TEST_F(Leeways, LostFramesRaiseTheOffsetOfNarrowerScopesAlone) {
+TEST_F(SharedLeeways, LostFramesRaiseTheOffsetOfNarrowerScopesAlone) {
   const std::vector<NodeId> servers{0, 1, 2, 3, 4, 5, 6, 7, 8};
   suffer(reboot, servers, 0s);
   run(3s);

@@ -1,7 +1,8 @@
 """Right: `status` names `recover --down-for` only while that can narrow the spans.
 Triggers, in turn, each of which leaves a width that no word can end: a site that returns
 after the word; a short outage after a long one; a step of all wall clocks after an outage that has
-been slewed away. Before the first word, the command must be named. `control` ends there."""
+been slewed away. Before the first word, the command must be named. `control` ends there.
+A site with a steerer of its own may take the word for itself, which must then narrow it."""
 
 import sys
 from time import monotonic, sleep
@@ -40,7 +41,12 @@ with Net([3, 2], remote=False, burst=1, drift=0.1) as w:
     w.admin("recover", "--yes", "--down-for", f"{int(monotonic() - stopped)}s", t=10)
     w.start("b1", "b2")
     sleep(4)
-    judge(w, "a site's return", "hb1", "site")
+    if "recover --site b --down-for DURATION" in w.cli("status").stdout:
+        w.admin("recover", "--site=b", "--yes", f"--down-for={int(monotonic() - stopped)}s", t=10)
+        if not until(lambda: w.width("hb1", "site") < 5 and not advised(w), 3):
+            wrong.append("a site's return")
+    else:
+        judge(w, "a site's return", "hb1", "site")
 
     stop_for(w, 120, absent=[])
     stop_for(w, 2, absent=[])
