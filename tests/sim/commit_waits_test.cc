@@ -118,8 +118,9 @@ TEST_P(CommitWaitsOfAFile, AreForetoldByStatus) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AtALevel, CommitWaitsOfAFile,
-                         testing::Values(std::tuple{"harrowgate-jersey", 4}, std::tuple{"harrowgate-scopes", 3},
-                         std::tuple{"lopsided", 3}, std::tuple{"cloud", 4}));
+                         testing::Values(std::tuple{"harrowgate-jersey", 4},
+                                         std::tuple{"harrowgate-scopes", 3},
+                                         std::tuple{"lopsided", 3}, std::tuple{"cloud", 4}));
 
 using CommitWaitsOfADrawnLayout = testing::TestWithParam<uint32_t>;
 

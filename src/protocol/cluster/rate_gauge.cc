@@ -61,9 +61,8 @@ bool too_fast(std::vector<PpmRange> to_servers, const PpmRange& to_wall, double 
                                  [&](const PpmRange& rate) { return rate.least() > limit; });
   };
   if (beyond(2 * bound / (1 - bound / 1e6)) >= 2) return true;
-  const size_t unsound_by_wall = std::erase_if(to_servers, [&](const PpmRange& rate) {
-    return gap_between(rate, to_wall) > bound;
-  });
+  const size_t unsound_by_wall = std::erase_if(
+      to_servers, [&](const PpmRange& rate) { return gap_between(rate, to_wall) > bound; });
   return to_servers.size() > unsound_by_wall && to_wall.least() > bound && beyond(bound) > 0;
 }
 

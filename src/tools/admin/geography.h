@@ -19,7 +19,7 @@ struct SitePair {
   Duration round_trip{};
   Duration floor{};
   Duration skew{};       // from `site_a`, as in ServerStatus
-  Duration lateness{};   // of the anchors' median link, since `round_trip` is of the best
+  Duration lateness{};   // of the link that binds the pins, since `round_trip` is of the best
   bool guessed = false;  // the round trip is, from coordinates
   // What floors leave of the round trip by the best chain of sites, which servers use too.
   Duration by_chain = kLargestDuration;

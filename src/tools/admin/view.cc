@@ -21,10 +21,13 @@ namespace {
 constexpr Duration kLeadWorthTelling = 1s;
 
 template <class T>
-Duration median_of(const std::vector<T>& all, Duration T::* part) {
+Duration quantile(const std::vector<T>& all, Duration T::* part, double share = 0.5) {
   auto values = mapped(all, part);
   std::ranges::sort(values);
-  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+  const double rank = share * static_cast<double>(values.size() - 1);
+  const Duration below = values[static_cast<size_t>(std::floor(rank))];
+  const Duration above = values[static_cast<size_t>(std::ceil(rank))];
+  return below + scaled(above - below, rank - std::floor(rank));
 }
 
 void add_server(Serving& sum, const ServerStatus* status, Scope scope, ScopeId id) {
@@ -311,8 +314,9 @@ std::vector<SitePair> measured_pairs(const ClusterView& view) {
   pairs.reserve(reports.size());
   for (const auto& [sites, all] : reports) {
     SitePair& pair = pairs.emplace_back(std::ranges::min(all, {}, &SitePair::round_trip));
-    pair.skew = median_of(all, &SitePair::skew);
-    pair.lateness = median_of(all, &SitePair::round_trip) - pair.round_trip;
+    pair.skew = quantile(all, &SitePair::skew);
+    // Pins must fit the worst link, but it has two ends, and the better report of them counts.
+    pair.lateness = quantile(all, &SitePair::round_trip, 0.75) - pair.round_trip;
   }
   return ranked(std::move(pairs), view.roster);
 }
@@ -326,8 +330,8 @@ Geography geography_of(const ClusterView& view) {
       trips[member->site].push_back(status.local_trip);
   }
   for (const auto& [site, all] : trips) {
-    geography.local_trips[site] = {median_of(all, &LocalTrip::least),
-                                   median_of(all, &LocalTrip::usual)};
+    geography.local_trips[site] = {quantile(all, &LocalTrip::least),
+                                   quantile(all, &LocalTrip::usual)};
   }
   return geography;
 }
