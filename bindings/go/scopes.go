@@ -1,6 +1,22 @@
 package spanclock
 
-// #include <spanclock/spanclock.h>
+/*
+#include <spanclock/spanclock.h>
+
+// By value, as in spanclock.go.
+typedef struct { spanclock_reading one; int error; } one_reading;
+static one_reading read_one(uintptr_t clock) {
+  one_reading r = {0};
+  r.error = spanclock_read((spanclock *)clock, &r.one);
+  return r;
+}
+typedef struct { spanclock_reading all[SPANCLOCK_SCOPES]; int error; } all_readings;
+static all_readings read_all(uintptr_t clock) {
+  all_readings r = {0};
+  r.error = spanclock_read_all((spanclock *)clock, r.all);
+  return r;
+}
+*/
 import "C"
 
 // A Scope is a kind of set of sites with a timescale of its own.
@@ -48,21 +64,27 @@ func toReading(reading C.spanclock_reading) Reading {
 
 // Read is as Now, with the span's timescale.
 func (c *Clock) Read() (Reading, error) {
-	var reading C.spanclock_reading
-	err := toError(C.spanclock_read(c.handle, &reading))
-	return toReading(reading), err
+	read := C.read_one(c.number())
+	return toReading(read.one), toError(read.error)
 }
 
 // ReadAll gives a reading in each of the host's scopes that has a span, the widest first.
-func (c *Clock) ReadAll() (readings []Reading, err error) {
-	var all [C.SPANCLOCK_SCOPES]C.spanclock_reading
-	err = toError(C.spanclock_read_all(c.handle, &all[0]))
-	for _, reading := range all {
+func (c *Clock) ReadAll() ([]Reading, error) {
+	// This much is inlined, so the slice can live on the caller's stack.
+	return c.appendAll(make([]Reading, 0, C.SPANCLOCK_SCOPES))
+}
+
+func (c *Clock) appendAll(readings []Reading) ([]Reading, error) {
+	read := C.read_all(c.number())
+	if err := toError(read.error); err != nil {
+		return nil, err
+	}
+	for _, reading := range &read.all {
 		if reading.timescale.scope_id != 0 {
 			readings = append(readings, toReading(reading))
 		}
 	}
-	return readings, err
+	return readings, nil
 }
 
 // ScopeName gives the name of this host's site or region.

@@ -19,6 +19,12 @@ static reading take(uintptr_t clock, _Bool monotonic) {
   r.error = (monotonic ? spanclock_now_monotonic : spanclock_now)((spanclock *)clock, &r.span);
   return r;
 }
+typedef struct { int64_t ns; int error; } remainder_of_wait;
+static remainder_of_wait until_past(uintptr_t clock, int64_t time_ns) {
+  remainder_of_wait r = {0};
+  r.error = spanclock_until_past((spanclock *)clock, time_ns, &r.ns);
+  return r;
+}
 */
 import "C"
 
@@ -146,9 +152,8 @@ func (c *Clock) read(monotonic bool) (Span, error) {
 
 // UntilPast gives zero if t is certainly past, or else how long to sleep before asking again.
 func (c *Clock) UntilPast(t Time) (time.Duration, error) {
-	var left C.int64_t
-	err := toError(C.spanclock_until_past(c.handle, C.int64_t(t), &left))
-	return time.Duration(left), err
+	left := C.until_past(c.number(), C.int64_t(t))
+	return time.Duration(left.ns), toError(left.error)
 }
 
 // SetLimit makes this clock refuse past a half-width, as well as past the cluster's limit.

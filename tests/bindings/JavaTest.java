@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import spanclock.*;
 import spanclock.SpanclockException.Reason;
@@ -283,6 +285,66 @@ public final class JavaTest {
     thrown(IllegalStateException.class, writer::watermark);
   }
 
+  static void theWatermarkStaysBelowIdsInFlightAndHoldsThroughAStepBack() {
+    final long start = 1_000_000_000_000L;
+    try (FakeClock fake = new FakeClock(start, Duration.ZERO)) {
+      IdWriter writer = fake.clock().newWriter();
+      List<Id> begun = new ArrayList<>();
+      while (begun.size() < 1000) begun.add(writer.beginSpan().id());
+      fake.advance(Duration.ofMillis(1));
+      for (Random random = new Random(); !begun.isEmpty(); ) {
+        assert writer.watermark() == begun.get(0).timeNs() - 1;
+        Id id = begun.remove(random.nextInt(begun.size()) * random.nextInt(2));
+        writer.end(id);
+        assert reason(() -> writer.end(id)) == Reason.ARGUMENT;
+      }
+      long mark = writer.watermark();
+      fake.set(start / 2);
+      assert writer.watermark() == mark && reason(writer::begin) == Reason.TOO_WIDE;
+      fake.set(start);
+      assert writer.begin().timeNs() == mark + 1;
+      writer.close();
+      thrown(IllegalStateException.class, writer::begin);
+    }
+  }
+
+  /** Threads that share a lane may reach it in any order. */
+  static void aLaneSortsItsIds() throws Exception {
+    Class<?> type = Class.forName("spanclock.IdsInFlight");
+    var make = type.getDeclaredConstructor();
+    var add = type.getDeclaredMethod("add", long.class, long.class);
+    var remove = type.getDeclaredMethod("remove", long.class, long.class);
+    var lowest = type.getDeclaredMethod("lowestTimeNs");
+    List.of(make, add, remove, lowest).forEach(member -> member.setAccessible(true));
+    Object lane = make.newInstance();
+    for (long n = 0; n < 101; n++) add.invoke(lane, (n + 5) * 37 % 101, 0);
+    for (long n = 0; n < 101; n++) assert lowest.invoke(lane).equals(n) && (boolean) remove.invoke(lane, n, 0);
+  }
+
+  /** With no width and a clock that leaps, a watermark overtakes any id that is not yet in its lane. */
+  static void theWatermarkNeverReachesAnIdThatIsBeingBegun() {
+    try (FakeClock fake = new FakeClock(1000, Duration.ZERO)) {
+      IdWriter writer = fake.clock().newWriter();
+      AtomicLong published = new AtomicLong();
+      Runnable stamps =
+          () -> {
+            for (int round = 0; round < 100_000; round++) {
+              Id id = writer.begin();
+              assert id.timeNs() > published.get();
+              writer.end(id);
+            }
+          };
+      for (CompletableFuture<Void> run : onThreads(3, stamps)) {
+        while (!run.isDone()) {
+          fake.advance(Duration.ofMillis(1));
+          long mark = writer.watermark();
+          assert mark >= published.getAndSet(mark);
+        }
+        run.join();
+      }
+    }
+  }
+
   public static void main(String[] arguments) throws Exception {
     if (!JavaTest.class.desiredAssertionStatus()) throw new AssertionError("run it with -ea");
     Path folder = Files.createDirectory(Path.of("empty"));
@@ -304,6 +366,9 @@ public final class JavaTest {
     anErrorEndsTheFuturesButNotTheClock(folder);
     aWriterAndAWaitFollowAFakeClock();
     aWriterAndAWaitFollowAFakeClock(); // the first one's ids must not raise these
+    theWatermarkStaysBelowIdsInFlightAndHoldsThroughAStepBack();
+    theWatermarkNeverReachesAnIdThatIsBeingBegun();
+    aLaneSortsItsIds();
     idsHaveTextAndUuids();
     aCloseEndsOtherThreadsCalls();
     errorsAreNamed(folder);

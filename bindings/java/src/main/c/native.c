@@ -82,19 +82,6 @@ NATIVE(jint, scopeName, jlong clock, jint scope, jlong out) {
   return spanclock_scope_name(at(clock), scope, at(out));
 }
 
-NATIVE(void, writerClose, jlong writer) { spanclock_writer_close(at(writer)); }
-NATIVE(jint, writerOpen, jlong clock, jlong out) {
-  return spanclock_writer_open(at(clock), at(out));
-}
-NATIVE(jint, writerBegin, jlong writer, jlong after, jlong out) {
-  return spanclock_writer_begin(at(writer), after, at(out), at(out + (jlong)sizeof(spanclock_id)));
-}
-NATIVE(jint, writerEnd, jlong writer, jlong time, jlong unique) {
-  return spanclock_writer_end(at(writer), (spanclock_id){time, unique});
-}
-NATIVE(jint, writerWatermark, jlong writer, jlong out) {
-  return spanclock_writer_watermark(at(writer), at(out));
-}
 NATIVE(jint, openFake, jlong time, jlong half, jlong out) {
   return spanclock_open_fake(time, half, at(out));
 }

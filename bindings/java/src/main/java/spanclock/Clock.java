@@ -7,9 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -36,7 +34,6 @@ public final class Clock implements AutoCloseable {
   private static final int WORDS_A_READING = 6;
 
   final Handle handle;
-  final Set<IdWriter> writers = ConcurrentHashMap.newKeySet();
   private final boolean fake;
   /** Null until a thread's first id on this clock. */
   private final ThreadLocal<LastId> lastIds = new ThreadLocal<>();
@@ -71,10 +68,14 @@ public final class Clock implements AutoCloseable {
    * time are higher.
    */
   public Id nextId() {
+    return nextIdAbove(0);
+  }
+
+  Id nextIdAbove(long afterNs) {
     LastId last = lastId();
     Caller caller = handle.enter();
     try {
-      return drawId(caller, last).id();
+      return drawId(caller, last, afterNs).id();
     } finally {
       caller.uses = Caller.FREE;
     }
@@ -82,10 +83,14 @@ public final class Clock implements AutoCloseable {
 
   /** As {@link #nextId}, with the span that was read for it. */
   public Stamp nextIdSpan() {
+    return nextIdSpanAbove(0);
+  }
+
+  Stamp nextIdSpanAbove(long afterNs) {
     LastId last = lastId();
     Caller caller = handle.enter();
     try {
-      Scratch both = drawId(caller, last);
+      Scratch both = drawId(caller, last, afterNs);
       return new Stamp(both.id(), both.span(2));
     } finally {
       caller.uses = Caller.FREE;
@@ -103,7 +108,7 @@ public final class Clock implements AutoCloseable {
     Caller caller = handle.enter();
     try {
       if (out.length == 2) { // handing C the array would cost more than the id
-        drawId(caller, last).copyTwoWords(out);
+        drawId(caller, last, 0).copyTwoWords(out);
       } else {
         Native.check(Native.nextIds(handle.pointer, last.timeNs, out, out.length / 2));
         last.timeNs = out[0];
@@ -115,17 +120,7 @@ public final class Clock implements AutoCloseable {
 
   /** Opens a writer, which gives ids and their watermark. */
   public IdWriter newWriter() {
-    synchronized (handle) {
-      Caller caller = handle.enter();
-      try {
-        Scratch pointer = caller.result(Native.writerOpen(handle.pointer, caller.out.address));
-        IdWriter writer = new IdWriter(this, pointer.word(0));
-        writers.add(writer);
-        return writer;
-      } finally {
-        caller.uses = Caller.FREE;
-      }
-    }
+    return new IdWriter(this);
   }
 
   /** Takes no lock, and never waits for the agent. */
@@ -193,9 +188,9 @@ public final class Clock implements AutoCloseable {
     Caller caller = handle.enter();
     try {
       Scratch all = caller.result(Native.readAll(handle.pointer, caller.out.address));
-      List<Reading> readings = new ArrayList<>();
-      for (Scope scope : Scope.values()) {
-        Reading reading = all.reading(scope.ordinal() * WORDS_A_READING);
+      List<Reading> readings = new ArrayList<>(Scratch.SCOPES.length);
+      for (int scope = 0; scope < Scratch.SCOPES.length; scope++) {
+        Reading reading = all.reading(scope * WORDS_A_READING);
         if (reading.timescale().scopeId() != 0) readings.add(reading);
       }
       return readings;
@@ -295,7 +290,6 @@ public final class Clock implements AutoCloseable {
   public void close() {
     synchronized (handle) {
       endWaits();
-      writers.forEach(IdWriter::close);
       handle.close();
     }
   }
@@ -319,8 +313,9 @@ public final class Clock implements AutoCloseable {
   }
 
   /** The id, and after it its span. */
-  private Scratch drawId(Caller caller, LastId last) {
-    Scratch id = caller.result(Native.nextId(handle.pointer, last.timeNs, caller.out.address));
+  private Scratch drawId(Caller caller, LastId last, long afterNs) {
+    long above = Math.max(last.timeNs, afterNs);
+    Scratch id = caller.result(Native.nextId(handle.pointer, above, caller.out.address));
     last.timeNs = id.word(0);
     return id;
   }

@@ -21,6 +21,10 @@ final class Handle {
     throw new IllegalStateException("the clock is closed");
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   /** Waits for the calls in progress. */
   synchronized void close() {
     if (closed) return;

@@ -1,60 +1,93 @@
 package spanclock;
 
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import spanclock.SpanclockException.Reason;
+
 /**
  * Gives ids, and a watermark below all that are in flight or yet to come. Threads may share one. Its
  * name is not Writer, which would clash with that of java.io.
  */
 public final class IdWriter implements AutoCloseable {
-  private final Clock clock;
-  private final Handle handle;
+  // This follows the library's writer.cc, which has the argument. It is in Java because a second
+  // call into C would nearly double the cost of an id.
+  private static final int LANES = 64;
+  private static final int MOST_IN_A_LANE = 1 << 22;
 
-  IdWriter(Clock clock, long pointer) {
+  private final Clock clock;
+  private final AtomicLong floor = new AtomicLong(Long.MIN_VALUE);
+  private final IdsInFlight[] lanes = new IdsInFlight[LANES];
+  private volatile boolean closed;
+
+  IdWriter(Clock clock) {
     this.clock = clock;
-    handle = new Handle(pointer, Native::writerClose);
+    checkOpen();
+    Arrays.setAll(lanes, lane -> new IdsInFlight());
   }
 
   /** As {@link Clock#nextId}, and the id holds the watermark back until it is ended. */
   public Id begin() {
-    return beginSpan().id();
+    Id id = clock.nextIdAbove(floorIfOpen());
+    return admit(id.timeNs(), id.unique()) ? id : beginSpan().id();
   }
 
   /** As {@link #begin}, with the span that was read for it. */
   public Stamp beginSpan() {
-    LastId last = clock.lastId();
-    Caller caller = handle.enter();
-    try {
-      Scratch both = caller.result(Native.writerBegin(handle.pointer, last.timeNs, caller.out.address));
-      last.timeNs = both.word(0);
-      return new Stamp(both.id(), both.span(2));
-    } finally {
-      caller.uses = Caller.FREE;
+    while (true) {
+      Stamp stamp = clock.nextIdSpanAbove(floorIfOpen());
+      if (admit(stamp.id().timeNs(), stamp.id().unique())) return stamp;
     }
   }
 
   /** Call it once the event is ahead of any later watermark on its way, or will never be sent. */
   public void end(Id id) {
-    Caller caller = handle.enter();
-    try {
-      Native.check(Native.writerEnd(handle.pointer, id.timeNs(), id.unique()));
-    } finally {
-      caller.uses = Caller.FREE;
+    checkOpen();
+    IdsInFlight lane = laneOf(id.unique());
+    synchronized (lane) {
+      if (!lane.remove(id.timeNs(), id.unique())) Native.check(Reason.ARGUMENT.ordinal());
     }
   }
 
   /** It never falls, and is certainly past. */
   public long watermark() {
-    Caller caller = handle.enter();
-    try {
-      return caller.result(Native.writerWatermark(handle.pointer, caller.out.address)).word(0);
-    } finally {
-      caller.uses = Caller.FREE;
+    checkOpen();
+    long mark = floor.accumulateAndGet(clock.now().earliestNs() - 1, Math::max);
+    for (IdsInFlight lane : lanes) {
+      synchronized (lane) {
+        mark = Math.min(mark, lane.lowestTimeNs() - 1);
+      }
     }
+    return mark;
   }
 
   /** Closing the clock does this too. Later calls throw IllegalStateException. */
   @Override
   public void close() {
-    handle.close();
-    clock.writers.remove(this);
+    closed = true;
+  }
+
+  /** False if this thread was held up, and a watermark has passed the id. */
+  private boolean admit(long timeNs, long unique) {
+    IdsInFlight lane = laneOf(unique);
+    synchronized (lane) {
+      if (timeNs <= floor.get()) return false;
+      if (lane.size() == MOST_IN_A_LANE) Native.check(Reason.FULL.ordinal());
+      lane.add(timeNs, unique);
+      return true;
+    }
+  }
+
+  /** Each thread keeps the unique part of its ids for a while. */
+  private IdsInFlight laneOf(long unique) {
+    return lanes[(int) unique & (LANES - 1)];
+  }
+
+  private long floorIfOpen() {
+    checkOpen();
+    return floor.get();
+  }
+
+  private void checkOpen() {
+    if (closed || clock.handle.isClosed()) throw new IllegalStateException("the writer or its clock is closed");
   }
 }

@@ -46,11 +46,6 @@ final class Native {
   static native int timescaleToText(long cluster, long era, int scope, long scopeId, long out);
   static native int scopeName(long clock, int scope, long out);
 
-  static native void writerClose(long writer);
-  static native int writerOpen(long clock, long out);
-  static native int writerBegin(long writer, long after, long out);
-  static native int writerEnd(long writer, long time, long unique);
-  static native int writerWatermark(long writer, long out);
   static native int openFake(long time, long half, long out);
   static native int fakeSet(long clock, long time);
   static native int fakeAdvance(long clock, long by);

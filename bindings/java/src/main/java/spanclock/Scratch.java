@@ -13,6 +13,8 @@ import java.nio.file.Path;
  */
 final class Scratch {
   private static final Charset FILE_NAMES = Charset.forName(System.getProperty("native.encoding"));
+  /** Scope.values() copies them at each call. */
+  static final Scope[] SCOPES = Scope.values();
 
   final ByteBuffer bytes;
   final long address;
@@ -31,7 +33,7 @@ final class Scratch {
   }
 
   Reading reading(int word) {
-    Scope scope = Scope.values()[(int) word(word + 4)];
+    Scope scope = SCOPES[(int) word(word + 4)];
     return new Reading(span(word), new Timescale(word(word + 2), word(word + 3), scope, word(word + 5)));
   }
 
@@ -51,7 +53,9 @@ final class Scratch {
   String text(int start) {
     int end = start;
     while (bytes.get(end) != 0) end++;
-    return UTF_8.decode(bytes.slice(start, end - start)).toString();
+    byte[] text = new byte[end - start];
+    bytes.get(start, text);
+    return new String(text, UTF_8);
   }
 
   /** A call that opens a handle, given C strings, where to put it, and where to say why not. */

@@ -1,0 +1,89 @@
+package spanclock;
+
+import java.util.Arrays;
+
+/**
+ * A sorted list of ids. One that ends only gets a mark, until those are over half of the list. Hold
+ * its monitor for each call. It takes numbers, so that the caller's id need not be on the heap.
+ */
+final class IdsInFlight {
+  /** A bit of the unique part that no id has. */
+  private static final long ENDED = Long.MIN_VALUE;
+
+  /** Two words for each id: its time and its unique part. */
+  private long[] words = {};
+  /** The first word of the lowest id that has not ended, and the first word that is unused. */
+  private int first, end;
+  private int size;
+  /** They keep two lists off one cache line. */
+  @SuppressWarnings("unused")
+  private long pad1, pad2, pad3, pad4, pad5, pad6, pad7, pad8, pad9, pad10, pad11, pad12;
+
+  int size() {
+    return size;
+  }
+
+  /** Long.MAX_VALUE if it is empty. */
+  long lowestTimeNs() {
+    return size == 0 ? Long.MAX_VALUE : words[first];
+  }
+
+  void add(long timeNs, long unique) {
+    if (end == words.length) words = Arrays.copyOf(words, 2 * end + 16);
+    int at = end;
+    if (size > 0 && !isBelow(end - 2, timeNs, unique)) {
+      at = placeOf(timeNs, unique);
+      System.arraycopy(words, at, words, at + 2, end - at);
+    }
+    words[at] = timeNs;
+    words[at + 1] = unique;
+    end += 2;
+    size++;
+  }
+
+  boolean remove(long timeNs, long unique) {
+    int at = size > 0 && isBelow(first, timeNs, unique) ? placeOf(timeNs, unique) : first;
+    if (at == end || words[at] != timeNs || words[at + 1] != unique) return false;
+    words[at + 1] |= ENDED;
+    if (--size == 0) {
+      first = end = 0;
+    } else if (4 * size < end) {
+      dropEnded();
+    } else {
+      while (hasEnded(first)) first += 2;
+    }
+    return true;
+  }
+
+  private void dropEnded() {
+    int kept = 0;
+    for (int at = first; at < end; at += 2) {
+      if (hasEnded(at)) continue;
+      words[kept++] = words[at];
+      words[kept++] = words[at + 1];
+    }
+    first = 0;
+    end = kept;
+  }
+
+  private int placeOf(long timeNs, long unique) {
+    int low = first;
+    for (int high = end; low < high; ) {
+      int middle = (low + high) / 4 * 2;
+      if (isBelow(middle, timeNs, unique)) {
+        low = middle + 2;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private boolean hasEnded(int at) {
+    return (words[at + 1] & ENDED) != 0;
+  }
+
+  private boolean isBelow(int at, long timeNs, long unique) {
+    return words[at] < timeNs || words[at] == timeNs && (words[at + 1] & ~ENDED) < unique;
+  }
+}
