@@ -35,12 +35,16 @@ type waits struct {
 	opening   sync.Mutex
 	queue     *C.spanclock_queue // nil before the first wait
 	releasing sync.WaitGroup
+	failures  atomic.Uint64 // how often an error has ended all waits
 }
 
 func (w *waits) number() C.uintptr_t { return C.uintptr_t(uintptr(unsafe.Pointer(w.queue))) }
 
 const (
 	laneCount = 64
+	// After a batch, a taker queues for a processor behind those that it woke. The other takes the
+	// next batch meanwhile.
+	takers = 2
 	// Times are rounded up to a step of 16 µs, which is less than the queue's shortest sleep, so that
 	// goroutines can share a group.
 	step = 1 << 14
@@ -90,16 +94,18 @@ func (g *group) wake() {
 
 // The runtime wakes another thread to share the members' work. Linux may queue that behind this
 // one for milliseconds, though other CPUs are idle, and until it has run the runtime wakes no more.
+func yieldCPU() { syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) }
+
 func (g *group) wakeAndYield() {
 	g.wake()
-	syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
+	yieldCPU()
 }
 
 // WaitReady waits until a read succeeds, or the context ends.
 func (c *Clock) WaitReady(ctx context.Context) error { return c.WaitPast(ctx, math.MinInt64) }
 
 // WaitPast is commit wait: it returns nil once t is certainly past. It rides out refusals until
-// the context ends. All of a clock's waits share one thread.
+// the context ends. All of a clock's waits share two threads.
 func (c *Clock) WaitPast(ctx context.Context, t Time) error {
 	if c.fake {
 		return c.waitOnFake(ctx, t)
@@ -174,8 +180,10 @@ func (c *Clock) openQueue() error {
 			return err
 		}
 		w.queue = queue
-		w.releasing.Add(1)
-		go w.release()
+		w.releasing.Add(takers)
+		for i := 0; i < takers; i++ {
+			go w.release()
+		}
 	}
 	return nil
 }
@@ -201,12 +209,16 @@ func (w *waits) release() {
 	var tags [1024]C.uint64_t
 	var count C.size_t
 	for err := error(nil); err != ErrClosed; {
+		failures := w.failures.Load()
 		err = toError(C.take_tags(w.number(), &tags[0], C.size_t(len(tags)), &count))
 		for _, tag := range tags[:count] {
 			w.wake(tag)
 		}
 		if err != nil {
-			w.failAll(err)
+			w.failAll(err, failures)
+		}
+		if count > 2 { // a lone waiter would only be later
+			yieldCPU()
 		}
 		// Or else those that were woken would wait for another thread to take them from this one.
 		runtime.Gosched()
@@ -238,9 +250,14 @@ func (w *waits) lockAll() (unlock func()) {
 	}
 }
 
-// failAll spares the waits that begin after one has got the error.
-func (w *waits) failAll(err error) {
+// failAll spares the waits that begin after one has got the error. So it drops an error that
+// may be older than the other taker's: if that one lasts, the next take gives it again.
+func (w *waits) failAll(err error, failuresBefore uint64) {
 	defer w.lockAll()()
+	if err != ErrClosed && w.failures.Load() != failuresBefore {
+		return
+	}
+	defer w.failures.Add(1)
 	for i := range w.lanes {
 		l := &w.lanes[i]
 		for tag, g := range l.groups {
