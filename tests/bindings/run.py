@@ -62,7 +62,7 @@ def go(bench: Path | None) -> list[str]:
     versions.mkdir(parents=True)
     shutil.copytree(ROOT / "bindings/go", f"zip/{module}@v0.1.0")
     with zipfile.ZipFile(versions / "v0.1.0.zip", "w") as archive:
-        for file in Path(f"zip/{module}@v0.1.0").iterdir():
+        for file in Path(f"zip/{module}@v0.1.0").glob("*.*"):
             archive.write(file, file.relative_to("zip"))
     shutil.copy(ROOT / "bindings/go/go.mod", versions / "v0.1.0.mod")
     (versions / "v0.1.0.info").write_text('{"Version": "v0.1.0"}')
