@@ -39,6 +39,7 @@ struct Source {
   Sender sender;
   unsigned index;
   Duration due{};
+  Steady::time_point next_tick;
 };
 
 // One thread's share of the writers. A payload has the time that it was due, and its writer.
@@ -50,14 +51,19 @@ void write(const spanclk::Clock& clock, sockaddr_in merger, Load& load, unsigned
   const double per_ns = load.per_second / 1e9 / (load.writers + 8 * busy);
   std::mt19937_64 random(thread);
   uint64_t sent = 0;
+  // As on machines of their own, writers tick out of step, and stamp events between their ticks.
+  for (Source& source : sources)
+    source.next_tick = Steady::now() + Duration(random() % Duration(Sender::kTickEvery).count());
   for (auto round = Steady::now(); !sources.empty(); std::this_thread::sleep_until(round)) {
-    round = std::max(round + Sender::kTickEvery, Steady::now());
+    round = std::max(round + 50us, Steady::now());
     sources.remove_if([&](Source& source) {
       std::exponential_distribution<> gap(source.index < busy ? 9 * per_ns : per_ns);
-      const Duration until = std::min(Steady::now() - load.start, kEnd);
+      const Steady::time_point now = Steady::now();
+      const Duration until = std::min(now - load.start, kEnd);
       for (; source.due < until; source.due += Duration(1 + std::llround(gap(random))), ++sent)
         source.sender.append(source.due.count() * kMostWriters + source.index);
-      source.sender.tick();
+      if (source.next_tick <= now) source.sender.tick();
+      while (source.next_tick <= now) source.next_tick += Sender::kTickEvery;
       const bool done = until == kEnd && source.sender.unacked() == 0;
       if (done) load.stamped_again += source.sender.stamped_again();
       return done;
@@ -82,7 +88,7 @@ int main(int argc, char** argv) try {
   std::vector<Duration> lags(std::llround(load.per_second * 1.1 * kSeconds));
   lags.clear();  // its pages stay
   const spanclk::Clock clock;
-  Server server(clock, address("127.0.0.1", 0), 100ms, std::max(cores / 4, 1U));
+  Server server(clock, address("127.0.0.1", 0), 100ms, std::max(cores * 3 / 8, 1U));
   load.start = Steady::now() + 500ms;
   std::list<std::jthread> threads;
   for (unsigned i = 0; i < load.threads; ++i)

@@ -53,7 +53,7 @@ class Server {
     }
     const auto span = clock_.try_now();
     if (!span) return {};
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = lock_merger();
     std::vector<Event> events = merger_.release(span->earliest - 1ns, Steady::now());
     lock.unlock();
     std::ranges::sort(events, {}, &Event::id);
@@ -66,9 +66,19 @@ class Server {
     Merger::Session session;
   };
 
+  // A turn at the merger takes a few microseconds, and waking a thread that slept for it takes
+  // hundreds.
+  std::unique_lock<std::mutex> lock_merger() {
+    std::unique_lock lock(mutex_, std::defer_lock);
+    for (const auto until = Steady::now() + 100us; Steady::now() < until;)
+      if (lock.try_lock()) return lock;
+    lock.lock();
+    return lock;
+  }
+
   void serve(int poll, const std::stop_token& stop) {
     std::unordered_map<int, Connection> connections;
-    std::array<epoll_event, 64> room{};
+    std::array<epoll_event, 16> room{};
     while (!stop.stop_requested()) {
       const auto ready =
           std::span(room).first(std::max(epoll_wait(poll, room.data(), room.size(), 100), 0));
@@ -77,7 +87,7 @@ class Server {
         return connections.try_emplace(fd, fd).first->second;
       };
       for (const epoll_event& event : ready) connection_of(event).receive();
-      std::unique_lock lock(mutex_);
+      std::unique_lock lock = lock_merger();
       for (const epoll_event& event : ready) answer(connection_of(event));
       lock.unlock();
       for (const epoll_event& event : ready) {

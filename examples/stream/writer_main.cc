@@ -9,10 +9,11 @@
 
 namespace {
 
-// Adds what has come on the input, without waiting. False at its end.
-bool read_some(std::string& text) {
+// Adds the first input that comes within `patience`. False at its end.
+bool read_some(std::string& text, spanclk::Duration patience) {
   pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
-  if (poll(&input, 1, 0) <= 0) return true;
+  const timespec timeout{.tv_nsec = std::max<int64_t>(patience.count(), 0)};
+  if (ppoll(&input, 1, &timeout, nullptr) <= 0) return true;
   std::array<char, 4096> bytes{};
   const int size =
       stream::checked(static_cast<int>(read(input.fd, bytes.data(), bytes.size())), "read");
@@ -31,11 +32,18 @@ int main(int argc, char** argv) try {
   Sender sender(clock, address(argv[1], number<uint16_t>(argv[2])));
   std::deque<uint64_t> waiting;
   std::string text;
-  for (bool more = true; more || !waiting.empty();
-       std::this_thread::sleep_for(Sender::kTickEvery)) {
-    if (more && waiting.size() < kMostUnacked) more = read_some(text);
+  Steady::time_point next_tick = Steady::now();
+  for (bool more = true; more || !waiting.empty();) {
+    // An event is stamped as it comes. One that waited for a tick would be final a whole tick
+    // later.
+    if (more && waiting.size() < kMostUnacked)
+      more = read_some(text, next_tick - Steady::now());
+    else
+      std::this_thread::sleep_until(next_tick);
     for (size_t end = 0; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1))
       sender.append(waiting.emplace_back(number<uint64_t>({text.data(), end})));
+    if (Steady::now() < next_tick) continue;
+    next_tick = Steady::now() + Sender::kTickEvery;
     sender.tick();
     for (; waiting.size() > sender.unacked(); waiting.pop_front())
       std::cout << waiting.front() << '\n';
