@@ -43,8 +43,11 @@ public final class IdWriter implements AutoCloseable {
   public void end(Id id) {
     checkOpen();
     IdsInFlight lane = laneOf(id.unique());
-    synchronized (lane) {
+    lane.lock();
+    try {
       if (!lane.remove(id.timeNs(), id.unique())) Native.check(Reason.ARGUMENT.ordinal());
+    } finally {
+      lane.unlock();
     }
   }
 
@@ -53,8 +56,12 @@ public final class IdWriter implements AutoCloseable {
     checkOpen();
     long mark = floor.accumulateAndGet(clock.now().earliestNs() - 1, Math::max);
     for (IdsInFlight lane : lanes) {
-      synchronized (lane) {
+      if (lane.isFreeAndEmpty()) continue;
+      lane.lock();
+      try {
         mark = Math.min(mark, lane.lowestTimeNs() - 1);
+      } finally {
+        lane.unlock();
       }
     }
     return mark;
@@ -69,11 +76,14 @@ public final class IdWriter implements AutoCloseable {
   /** False if this thread was held up, and a watermark has passed the id. */
   private boolean admit(long timeNs, long unique) {
     IdsInFlight lane = laneOf(unique);
-    synchronized (lane) {
+    lane.lock();
+    try {
       if (timeNs <= floor.get()) return false;
       if (lane.size() == MOST_IN_A_LANE) Native.check(Reason.FULL.ordinal());
       lane.add(timeNs, unique);
       return true;
+    } finally {
+      lane.unlock();
     }
   }
 

@@ -1,15 +1,24 @@
 package spanclock;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A sorted list of ids. One that ends only gets a mark, until those are over half of the list. Hold
- * its monitor for each call. It takes numbers, so that the caller's id need not be on the heap.
+ * its lock for each call. It takes numbers, so that the caller's id need not be on the heap.
  */
 final class IdsInFlight {
   /** A bit of the unique part that no id has. */
   private static final long ENDED = Long.MIN_VALUE;
 
+  private static final int FREE_AND_EMPTY = 0;
+  private static final int FREE = 1;
+  private static final int LOCKED = 2;
+  private static final AtomicIntegerFieldUpdater<IdsInFlight> STATE =
+      AtomicIntegerFieldUpdater.newUpdater(IdsInFlight.class, "state");
+
+  private volatile int state = FREE_AND_EMPTY;
   /** Two words for each id: its time and its unique part. */
   private long[] words = {};
   /** The first word of the lowest id that has not ended, and the first word that is unused. */
@@ -18,6 +27,24 @@ final class IdsInFlight {
   /** They keep two lists off one cache line. */
   @SuppressWarnings("unused")
   private long pad1, pad2, pad3, pad4, pad5, pad6, pad7, pad8, pad9, pad10, pad11, pad12;
+
+  /** It ends in a sleep, because the holder may need this CPU. */
+  void lock() {
+    while (STATE.getAndSet(this, LOCKED) == LOCKED) {
+      for (int spins = 0; spins < 256 && state == LOCKED; spins++) Thread.onSpinWait();
+      if (state == LOCKED) LockSupport.parkNanos(1000);
+    }
+  }
+
+  /** This is a plain store, where a monitor has a second atomic operation. */
+  void unlock() {
+    STATE.lazySet(this, size == 0 ? FREE_AND_EMPTY : FREE);
+  }
+
+  /** It needs no lock, and is as if the caller had taken that and found no id. */
+  boolean isFreeAndEmpty() {
+    return state == FREE_AND_EMPTY;
+  }
 
   int size() {
     return size;
