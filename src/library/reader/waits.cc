@@ -37,6 +37,9 @@ Duration next_sleep(Duration remaining, const Span& span) {
 }
 
 int wait_past(Reader& reader, ClusterTime time, Duration timeout) {
+  // A deadline costs two more clock reads.
+  if (Duration left{}; reader.until_past(time, left) == SPANCLOCK_OK && left == 0ns)
+    return SPANCLOCK_OK;
   const Deadline deadline(timeout);
   for (;;) {
     // Taken before the read, so that a thread that was held up gets one more look.
