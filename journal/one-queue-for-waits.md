@@ -160,7 +160,29 @@ a second, had a p99 of 0.29. Polling reaches the aim, but a library shouldn't ke
 
 The shorter step took 8 to 33 µs off the median, but its better p99 didn't hold in the final runs: 517 to 650, and 583 to 1,069.
 Holding the waiters to three CPUs gave 287 to 416 in four runs, but 665 and 2,136 in two, so the manual doesn't advise it.
-So **Go meets its aim with `GOMAXPROCS=8`, and still misses it with 32.**
+So Go met its aim with `GOMAXPROCS=8`, and still missed it with 32, until [the third try](#go-a-third-time).
 
 **A fault that this found.** Rounding took a test's distant time to the highest that there is, and the test hung. The queue used that value for
 "no timer is set", so such a push set none, and a take that slept never met the clock's error. A push now stays one below it.
+
+## Go, a third time
+
+All earlier tries moved the woken goroutines about. But the taker's `Gosched` puts the taker itself behind them, so each stall of that one thread
+made every later wait late. That was a guess from reading, and what helped fits it. Options ran in turn on two idle machines with 32 CPUs, for 1 or 2 s each.
+
+| p99 in µs | a million a second | 10,000 waiters |
+| --- | --- | --- |
+| as before | 510, 525, 526, 572, 1,321, 1,436 | 368, 411, 426, 492, 536, 1,709 |
+| no yield at all | 2,830, 2,838 | 3,316, 3,960 |
+| four lanes, for larger groups | 556, 698 | 425, 452 |
+| the taker yields its CPU after a batch of three or more | 1,041, 1,849 | 406, 637 |
+| a new waiter takes a batch if none was taken for 60 µs | 349, 1,089 | 432, 2,198 |
+| both of those | 305, 316, 321, 336, 377, 468 | 388, 413, 430, 519, 520, 531 |
+| two takers | 337, 366, 396, 406, 469, 517 | 362, 414, 448, 451, 452, 503 |
+| two takers that yield so (chosen) | 315, 323, 348, 681 | 322, 341, 389, 592 |
+
+Waiters that help are as good, but put a lock and a clock read into every wait. In three runs in turn with 0.4.0, the chosen one had 370 to 413 against
+705 to 1,193, and 348 to 453 against 416 to 595. It costs 0.3 to 1.2 cores more under those loads. A lone waiter's median was 27 to 55 µs, against 34 to 47.
+
+Two takers may both get one error, and the slower would then fail waits that began after the first had reported it. So an error
+is dropped if another has ended the waits since its take began.

@@ -25,8 +25,13 @@ pip and cargo ask the linker for an installed library first, and build one only 
 a host that has the Debian package and no CMake.
 
 Go runs no build script. cgo could compile the library's 42 sources, but only if `go.mod` moved to the root. That would break the documented `replace`
-and `go mod vendor`, and each user would need four C++ packages. `dlopen` would only move the need from the build to the run. So Go from git links the installed
-library, which every host with an agent has. Only the built module stands alone.
+and `go mod vendor`, and each user would need four C++ packages. `dlopen` would only move the need from the build to the run. A committed archive would put
+a binary for each architecture into the history at each change of the library. So `go get` from git links the installed library.
+
+That first seemed to be all there was. But `go run MODULE/get@VERSION` is one step too, and can do a build script's work. Go takes a repository's root for a
+module even with no `go.mod`, so the command fetches the sources of its own commit by the user's own git settings. It runs the script that pip and cargo run, and
+lays out the same module that `./dev package` makes. Go's cache is read-only and checksummed, so that goes into the user's project, behind a `replace`.
+A `replace` counts only in the main module, so a program that gets Spanclock through another module must run the command as well.
 
 ## What it costs
 

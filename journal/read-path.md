@@ -101,3 +101,35 @@ in a direct buffer for each thread, a read takes 20 ns more than in C.
 Passed as a number, it takes about 80.
 Python's spans were once filled in place, which left the hash that Python 3.14 caches in a tuple at 0. They now go
 through the tuple's own constructor.
+
+## Every call, in every language
+
+Only a handful of calls had ever been timed. Timing the rest showed that the worst were the ones a log needs. These are medians of
+three runs in turn with 0.4.0, on a quiet machine, in ns. A row's change is the only one that touches it, unless it says "and".
+
+| call | 0.4.0 | now | what changed |
+| --- | --- | --- | --- |
+| C `read_all` | 494 | 58 (one run 86) | lines for the other scopes |
+| C `id_to_text` | 339 | 30 | digits put in place, where fmt parsed eight fields at each call |
+| C `id_from_text` | 401 | 83 | the same, since it checks by writing the text again |
+| C `timescale_to_text` | 161 | 90 | a compiled format |
+| C `wait_past`, already past | 87 | 31 | one read before the deadline's two |
+| Python `read` | 1,063 | 280 | made in C, with the last timescale's text kept |
+| Python `read_all` | 3,489 | 579 | that, and the lines |
+| Python `now_utc` | 370 | 225 | made in C |
+| Python `wait_past`, already past | 942 | 181 | one look before the generator of slices, and C's change |
+| Python `uuid` | 1,708 | 1,180 | `import uuid` in place of `from uuid import`; the rest is its constructor |
+| Go `Read` | 203 | 100 | the result comes by value |
+| Go `ReadAll` | 974 | 156 | that, one slice on the caller's stack, and the lines |
+
+**`read_all`** spent its time copying and checksumming four records that had not changed. Its roofline is that of a read, 24 ns, and four more
+multiplications. So the other scopes got lines too. They hold while the sum of the four records' generations stands, and carry their era and scope under
+their own sequence lock, so a quick call reads nothing of the page but generations. An absent scope is a pair of lines with no label.
+
+- **One sequence lock for all three scopes** would be quicker still, and was dropped on paper. The handle's own scope would have had two sets of lines, up to
+  0.3 µs apart, and a `read_all` just after a commit wait could have had an `earliest` below the stamp.
+- **A refused scope** still takes the old way, since it may come back within a tick.
+- With the sum left out, the first test still passed: an agent always writes the handle's own slot too. A second test writes only another scope's, as
+  a reader finds it between two of the agent's stores.
+
+`doubtful` and `scope_name` still take 350 to 430 ns, with every check. No recipe calls them for each event.
