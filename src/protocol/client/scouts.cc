@@ -43,8 +43,9 @@ void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
     }
     if (next == nullptr) return;
     // A request that may still be on its way is repeated, so that quick rounds don't outrun it.
-    if (next->nonce == 0 || std::chrono::abs(now - next->asked) > kFarthestReply ||
-        (next->state != Contact::State::unanswered && next->first == 0)) {
+    next->repeated = next->nonce != 0 && std::chrono::abs(now - next->asked) <= kFarthestReply &&
+                     (next->state == Contact::State::unanswered || next->first != 0);
+    if (!next->repeated) {
       next->nonce = random() | 1;
       next->asked = now;
       next->first = 0;
@@ -57,7 +58,8 @@ void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
 }
 
 void Scouts::search(size_t most, LocalTime now, Random& random, std::vector<Inquiry>& out) {
-  ask(most, [](const Contact&) { return true; }, now, random, out);
+  ask(
+      most, [](const Contact&) { return true; }, now, random, out);
 }
 
 void Scouts::review(std::span<const Source> in_use, Duration width, size_t most, LocalTime now,
@@ -76,6 +78,14 @@ void Scouts::review(std::span<const Source> in_use, Duration width, size_t most,
 
 void Scouts::favour_first() {
   if (!contacts_.empty()) contacts_.front().offer = 0ns;
+}
+
+void Scouts::retry_silent() {
+  for (Contact& contact : contacts_) {
+    if (contact.state == Contact::State::answered && !contact.repeated) continue;
+    contact.patience = 0;
+    contact.nonce = 0;
+  }
 }
 
 Contact* Scouts::find(uint64_t nonce) {

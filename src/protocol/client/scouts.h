@@ -23,6 +23,7 @@ struct Contact {
   ServerId first = 0;                 // who gave that, while a second is awaited
   uint8_t rested = UINT8_MAX;         // rounds since it was asked
   uint8_t patience = 0;               // rounds until it is asked again, while a site is in use
+  bool repeated = false;              // its request, so the answer may look slower than it was
   enum class State : uint8_t { unanswered, timeless, answered } state = State::unanswered;
 };
 
@@ -38,6 +39,8 @@ class Scouts {
               Random& random, std::vector<Inquiry>& out);
   // The first contact is in the host's region if any is, so it is presumed to offer better.
   void favour_first();
+  // Those whose offer is unknown or in doubt are asked afresh, and at once.
+  void retry_silent();
 
   Contact* find(uint64_t nonce);
 
