@@ -59,7 +59,7 @@ The second build also spreads polls over several source ports.
 - In `lopsided`, a link swaps its directions, looks shorter than it is, and ages back. In 3 seeds of 8 the headline is 2.7 to 3.2 ms, where it was 2.5.
   In the one that we traced, a site was blamed for that after a takeover.
 - A site that lost precision narrows more slowly, since the others no longer meet it halfway: 5.2 ms against 4.4, 33 s after the step.
-- A steerer whose own site loses 60% of its packets still costs the others 0.4 ms, and a bloat of 700 ms costs them 0.3.
+- A steerer whose own site loses 60% of its packets still costs the others 0.4 ms, and a bloat of 700 ms costs them 0.3. [Later rules](the-steerers-links.md) deal with both.
 
 ## Options that we did not take
 
