@@ -96,6 +96,20 @@ TEST_F(HandingBack, HostsThatCannotReadGiveNothingEvenOnAnOperatorsWord) {
   }
 }
 
+// The operator switches the wrong hosts off, and then vouches for the one that is left.
+TEST_F(HandingBack, AnOperatorsWordCoversNoHostThatHasGone) {
+  for (const uint32_t wrong : {1, 2}) {
+    handbacks = {};
+    backing.hosts_vouched = false;
+    add_hosts(wrong, -400ms);
+    add(from_host(1));
+    EXPECT_FALSE(take());
+    backing.hosts_vouched = true;
+    add(from_host(1));
+    EXPECT_TRUE(truth_wins()) << wrong;
+  }
+}
+
 TEST_F(HandingBack, OneClockAtThreeAddressesIsOneHost) {
   for (uint32_t ip = 1; ip <= 3; ++ip) {
     Handback moved = from_host(ip, 1h, kEra, 200ms);
