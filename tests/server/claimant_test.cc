@@ -327,6 +327,18 @@ TEST_F(Voting, ALateClaimSetsNoVoterBack) {
   EXPECT_EQ(told.last.value().horizon, ClusterTime{2h});
 }
 
+TEST_F(Voting, AVotersLeadStaysTheSameWhenHoldsShrink) {
+  for (const size_t n : {0, 1}) join(n, /*sure=*/true);
+  ClusterTime wall{1h};
+  for (const Duration hold : {4000ms, 125ms}) {
+    voter(0).set_wall(wall += 10s);
+    claimant->on_probe();
+    claimant->claim({.era = kEra, .horizon = wall + 30s + hold, .hold = hold}, 30s, ids);
+    call(0);
+    EXPECT_EQ(voter(0).record().own_lead, 30s);
+  }
+}
+
 TEST_F(Voting, AVoterForgetsWithEachGeneration) {
   for (const size_t n : {0, 1}) join(n, /*sure=*/true);
   claimant->on_probe();
