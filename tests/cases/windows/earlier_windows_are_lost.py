@@ -51,6 +51,11 @@ with World(relayed=True) as world:
     for host in "sound", "jumpy":
         world.host(host, "east")
     stamp("start", "jumpy")
+    # A window reaches back to the agent's last prompt exchange, which on a jittery path may be
+    # seconds ago. A new agent has had none before that stamp.
+    world.kill("jumpy")
+    world.start("jumpy")
+    listed("jumpy")
     time.sleep(1)
     jump("first")
     stamp("between", "jumpy")
