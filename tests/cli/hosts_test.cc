@@ -127,11 +127,20 @@ TEST(Hosts, AnOscillatorThatIsOutOfBoundIsNamedEverywhereUntilItIsSound) {
   clocks.set_rate(0, 180);
   clocks.set_rate(1, -60);
   ASSERT_TRUE(eventually([&] { return states(cluster) == Words{"h1 bad_oscillator"}; }, 90s));
-  const auto listed = cluster.admin({"hosts", "--all", "--json"}).json().at("hosts");
-  for (const auto& [host, ppm] : {std::pair{0, 180}, std::pair{1, -60}}) {
-    const auto rate = listed.at(host).at("oscillator").at("against_servers");
-    EXPECT_NEAR(rate.at("ppm"), ppm, rate.at("uncertainty_ppm"));
-  }
+  const auto is_listed_at = [&](size_t host, double ppm) {
+    return eventually(
+        [&] {  // a card may be some seconds old
+          const auto listed = cluster.admin({"hosts", "--all", "--json"}).json().at("hosts");
+          if (listed.size() <= host) return false;
+          const auto& rate = listed.at(host).at("oscillator").at("against_servers");
+          if (rate.is_null() || rate.at("uncertainty_ppm").is_null()) return false;
+          const double uncertainty = rate.at("uncertainty_ppm");
+          return uncertainty < 50 && std::abs(rate.at("ppm").get<double>() - ppm) <= uncertainty;
+        },
+        90s);
+  };
+  EXPECT_TRUE(is_listed_at(0, 180));
+  EXPECT_TRUE(is_listed_at(1, -60));
   const auto says = [&](const char* command, const char* words) {
     return eventually([&] {
       return ended(run({program("spanclock"), command, "--page", cluster.page()}), 0, words);
