@@ -17,18 +17,20 @@ The warnings about the expected half-width use the same shares.
 
 Each figure is one site in one scope under one placement, foretold from the statuses of a run with no coordinates and no favourite. It counts as a miss if it is over 10% and over 0.1 ms from the
 simulator's median wait. Drawn layouts have two to six sites in a city, a country or the world, routes of 1.7 to 3.5 times light that are up to 25% lopsided, and local round trips up to 0.6 ms.
-Half are at feature level 3, and half at 4. Each batch of 40 was new when it was first run.
+Half are at feature level 3, and half at 4. Each batch was new when it was first run.
 
 | step | misses in drawn layouts | in seven scenario files |
 | --- | --- | --- |
 | The best link of each pair; statuses after 5 s | 35 of 5,250 (seeds 1 to 40) | 11, in harrowgate-lan |
 | Statuses after two minutes, since a server's usual round trip starts from its first few | 17 of those 35 | none in that file |
 | The median link, since pins must fit every pair of anchors; statuses after a minute | 4 of 5,632 (101 to 140) | 17, in cloud |
-| A link's best exchange is itself late under jitter, which had been counted twice; and a true median of an even count | not yet run | none |
+| A link's best exchange is itself late under jitter, which had been counted twice; and a true median of an even count | one in the first four layouts of 201 to 240, and 2 to 3% short between near sites | none |
+| The upper quartile of the links | **5 of 3,138** (301 to 324), by at most 1.25 times the allowance | none |
+| The age of a region's own frames. It had seemed negligible beside the region's geography, but a favoured site has none | four of those five are gone; the batch was not run again | |
 
 Harrowgate-lan comes nearest to a miss among the files, at 0.92 of the allowance, from noise in its local round trips. The test suite keeps four of the files and four layouts.
 
-**Lopsided loops.** A round trip hides its own asymmetry, but a loop of three sites that is quicker one way does change the shape. So each status now gives a link's skew against the servers' spans.
+**Lopsided loops.** A round trip hides its own asymmetry, but a loop of three sites that is quicker one way does change the shape. So each status now gives a link's skew against the servers' spans. Without it, 19 of 272 figures missed in four layouts that otherwise had no miss.
 `init` can't know that, and was tested on even links only. For Harrowgate's, which are up to 10% lopsided, it gives 0.45, 0.45, 3.64 and 7.31 ms, where real processes had 0.48, 0.48, 3.79 and 7.60.
 
 **Guesses.** Without coordinates nobody knows the floors, and without round trips nobody knows the routes. Both guesses take a packet to need 2.3 times as long as light, and say that they are guesses.

@@ -14,24 +14,13 @@ namespace {
 
 Duration drift(Duration over, uint32_t ppm) { return scaled(over, ppm / 1e6); }
 
-// The longest among some sites. Nothing unless all are known.
-std::optional<Duration> longest_trip(const std::vector<std::string>& sites,
-                                     const Geography& geography) {
-  Duration longest{};
+bool all_known(const std::vector<std::string>& sites, const Geography& geography) {
   for (size_t a = 0; a < sites.size(); ++a) {
     for (size_t b = 0; b < a; ++b) {
-      const SitePair* pair = geography.between(sites[a], sites[b]);
-      if (pair == nullptr) return std::nullopt;
-      longest = std::max(longest, pair->round_trip);
+      if (geography.between(sites[a], sites[b]) == nullptr) return false;
     }
   }
-  return longest;
-}
-
-// A pin is about the steerer's longest round trip old when it arrives, and serves until the next.
-Duration frame_age(const Settings& settings, Duration steering_trip) {
-  return drift(steering_trip + std::max(settings.frame_period, steering_trip) / 2,
-               settings.slew_ppm);
+  return true;
 }
 
 // Applications read the time of kDelay ago, so only the way from a sync to that instant counts in
@@ -62,11 +51,27 @@ Duration host_hop(const Settings& settings, Duration poll, const LocalTrip& trip
   return trip.usual / 2 - jitter + std::min(jitter, lateness_of(kSecondBest, jitter, host_aging));
 }
 
+// For a scope of these sites.
+Duration frame_age(const Roster& roster, const Geography& geography,
+                   const std::vector<std::string>& sites) {
+  const Settings& settings = roster.settings;
+  const bool own_steerer = settings.feature_level >= kOwnScopesLevel;
+  Duration trip{};
+  for (const SitePair& pair : geography.pairs) {
+    if (!own_steerer || (has(sites, pair.site_a) && has(sites, pair.site_b)))
+      trip = std::max(trip, pair.round_trip);
+  }
+  // A pin is about its steerer's longest round trip old when it arrives, and serves until the next.
+  return drift(trip + std::max(settings.frame_period, trip) / 2, settings.slew_ppm);
+}
+
 void add_scope(const Roster& roster, const Geography& geography, const Region* region,
                SiteWaits& half_widths) {
-  if (!longest_trip(serving_sites(roster, region), geography)) return;
+  const auto sites = serving_sites(roster, region);
+  if (!all_known(sites, geography)) return;
+  const Duration age = frame_age(roster, geography, sites);
   for (const auto& [site, share] : shares_of_distance(roster, geography, region))
-    half_widths[site][region != nullptr ? Scope::region : Scope::cluster] = share;
+    half_widths[site][region != nullptr ? Scope::region : Scope::cluster] = share + age;
 }
 
 // Each set of sites that `anchor_sites` might name instead of what it does.
@@ -87,7 +92,7 @@ void add_placements(Roster roster, const Geography& geography, Placement placeme
                     std::vector<Placement>& all) {
   placement.waits = estimate_waits(roster, geography);
   all.push_back(placement);
-  if (!longest_trip(serving_sites(roster), geography)) return;
+  if (!all_known(serving_sites(roster), geography)) return;
   for (const Region& favoured : favourites(roster)) {
     roster.settings.anchor_sites = favoured.sites;
     placement.favoured = favoured;
@@ -116,22 +121,18 @@ SiteWaits estimate_waits(const Roster& roster, const Geography& geography) {
   const Settings& settings = roster.settings;
   SiteWaits waits;
   for (const std::string& site : sites_of(roster)) waits[site] = {};
-  const auto serving = serving_sites(roster);
-  for (const std::string& site : serving)
-    waits[site][Scope::site] = geography.local_trip(site).least / 4;
+  for (const std::string& site : serving_sites(roster))
+    waits[site][Scope::site] =
+        geography.local_trip(site).least / 4 + frame_age(roster, geography, {site});
   add_scope(roster, geography, nullptr, waits);
   for (const Region& region : settings.regions) add_scope(roster, geography, &region, waits);
 
   const Duration poll = std::min(settings.host_poll, kLongestSilence);
-  const Duration cluster_trip = longest_trip(serving, geography).value_or(0ns);
   for (auto& [site, scopes] : waits) {
     const Duration host = host_hop(settings, poll, geography.local_trip(site)) +
                           poll_age(settings, poll) + kReadMargin;
-    for (const Scope scope : kScopes) {
-      // A region's own round trips age its pins by under a thousandth of its geography.
-      const bool steered_afar = scope == Scope::cluster || settings.feature_level < kOwnScopesLevel;
-      if (auto& wait = scopes[scope])
-        wait = 2 * (*wait + frame_age(settings, steered_afar ? cluster_trip : 0ns) + host);
+    for (auto& wait : scopes.all) {
+      if (wait) wait = 2 * (*wait + host);
     }
   }
   return waits;
