@@ -14,8 +14,8 @@ struct Counter {
   double ns = 1e12;
   OscillatorId id = 1;
 
-  void run(Duration real) { ns += real / 1.0ns * (1 + ppm / 1e6); }
-  void jump(Duration by) { ns += by / 1.0ns; }
+  void run(Duration real) { ns += static_cast<double>(real.count()) * (1 + ppm / 1e6); }
+  void jump(Duration by) { ns += static_cast<double>(by.count()); }
   LocalTime now() const { return LocalTime{Duration{std::llround(ns)}}; }
 };
 

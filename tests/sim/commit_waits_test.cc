@@ -135,7 +135,7 @@ TEST_P(CommitWaitsOfADrawnLayout, AreForetoldByInit) {
   scenario.settings.places = layout.settings.places;
   if (scenario.sites.size() > 2) scenario.sites.back().servers = 0;
   Geography given;
-  for (Site& site : scenario.sites) {
+  for (const Site& site : scenario.sites) {
     const Duration trip = 2 * (site.lan.delay + site.lan.jitter);
     if (site.servers > 0) given.local_trips[site.name] = {trip, trip};
   }
