@@ -47,9 +47,10 @@ The slow site pays more: with 700 ms of bloat it gets no pins, as if it were cut
 | what happened | the missing invariant | runs that fail, before and after |
 | --- | --- | --- |
 | An era began with one pin in a site of two, since the steerer takes its post last. That site's hosts began at 3 ms. | A first frame waits for as many pins in each site as a source takes. | 3 of 8, and none |
-| A host with no servers of its own lost a packet to the nearer site. The repeat kept the first request's time, so the answer looked slow, and the host began at the farther site. | Until it can read, a host asks afresh whoever has not plainly answered. | 10 of 150, and none |
+| A host with no servers of its own lost a packet to the nearer site. The repeat kept the first request's time, so the answer looked slow, and the host began at the farther site. | In its first two rounds at a site, a host that can't read asks afresh whoever has not plainly answered. | 10 of 150, and none |
+| A floor made a far site the narrowest for such a host, but a nearer one answered first. | With a long hop, its first read waits for the other offers, or until its warm-up ends. | 36 of 40, and none |
 
-We first only repeated the lost request sooner. That left 9 of 150.
+We first only repeated the lost request sooner. That left 9 of 150. Asking afresh in every round drops a far site's answers, and waiting for all offers whatever the hop delayed hosts that had nothing to gain.
 
 ## `lopsided`, again
 
@@ -59,6 +60,12 @@ In 5 of 16 seeds its headline is 2.68 to 2.86 ms, where the rest have 2.5. The r
 | --- | --- | --- |
 | Blame no oscillator for a pin that its links have widened | 4 of 16 are still over 2.6 | Too little gain. |
 | Keep the reserves while a route is shorter than usual, and excuse both ends of a shared route likewise | 2.59 at most, but the median rises from 1.95 to 2.1 | For ten minutes after a long congestion, the loss of any site would bring that congestion's widths back (derived). |
+
+## The global target
+
+250,000 hosts on 96 small servers, at feature level 4 and before these rules: 53 minutes of one core, and 4.3 GB. No read was wrong, but one of seven limits held.
+The cold start had 15 epochs, and left hosts at 20 to 40 ms for 5 s. In sound sites, a few hosts widened at nearly the drift bound for 10 to 18 s, up to 6.5 ms in their site's scope. That is not traced.
+The hosts of a site that lost all its servers reached 8.9 ms in their region's scope.
 
 ## The steerer's packets
 

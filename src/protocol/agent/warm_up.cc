@@ -39,8 +39,12 @@ void WarmUp::review(const Look& span, const Finder& finder, Schedule& schedule, 
   // A full queue delays all packets alike, so equal round trips don't show that there is none.
   const bool regular = even && !(queued && half_width > kPromisedHalfWidth);
   const bool met = !queued && hop <= std::max(mark + drift, kShortHop);
+  // With a floor, the narrowest site may be the last to answer. A short hop is not worth the wait.
+  const bool choosing =
+      finder.is_choosing() && (hop > kLongestLocalHop || pool.good(finder.ballot()) == 0);
   // The first answers may have come with the news of which servers are the anchors.
-  const bool settled = (regular || met) && !draining && !pool.has_untried_betters(finder.ballot());
+  const bool settled =
+      (regular || met) && !draining && !choosing && !pool.has_untried_betters(finder.ballot());
   const Duration if_queued = queued ? kQueuedWarmUp : kWarmUp;
   if (settled || now - *since_ >= (draining ? kPacedWarmUp : if_queued)) {
     scopes_warm_at_ = std::min(now + kScopesWarmUp, *since_ + kQueuedWarmUp);

@@ -42,6 +42,8 @@ class Finder {
 
   // Whether its servers get no frames, and it has since asked every contact for better ones.
   bool searched_in_vain() const;
+  // Whether its own site has no servers, and it has yet to hear what some other site offers.
+  bool is_choosing() const { return home_.empty() && scouts_.awaits_offers(away_.sources()); }
 
   // Closes the last round, chooses the pool for the next, and returns whom else to ask. `own` is
   // the half-width of the host's span; 0 if it keeps none.

@@ -15,6 +15,11 @@ constexpr int kIfWorse = 64;
 // No round trip on Earth is longer.
 constexpr Duration kFarthestReply = 600ms;
 
+bool is_among(const Contact& contact, std::span<const Source> sources) {
+  return std::ranges::any_of(
+      sources, [&](const Source& source) { return source.server.address == contact.address; });
+}
+
 }  // namespace
 
 void Scouts::turn_round(std::span<const Address> contacts) {
@@ -65,10 +70,7 @@ void Scouts::search(size_t most, LocalTime now, Random& random, std::vector<Inqu
 void Scouts::review(std::span<const Source> in_use, Duration width, size_t most, LocalTime now,
                     Random& random, std::vector<Inquiry>& out) {
   const auto due = [&](const Contact& contact) {
-    const auto same = [&](const Source& source) {
-      return source.server.address == contact.address;
-    };
-    if (std::ranges::any_of(in_use, same)) return false;
+    if (is_among(contact, in_use)) return false;
     if (clearly_narrower(contact.offer, width)) return contact.rested >= kIfBetter;
     const bool down = contact.state != Contact::State::answered;
     return contact.rested >= std::min<int>(contact.patience, down ? kIfDown : kIfWorse);
@@ -82,10 +84,16 @@ void Scouts::favour_first() {
 
 void Scouts::retry_silent() {
   for (Contact& contact : contacts_) {
-    if (contact.state == Contact::State::answered && !contact.repeated) continue;
+    if (contact.answered_plainly()) continue;
     contact.patience = 0;
     contact.nonce = 0;
   }
+}
+
+bool Scouts::awaits_offers(std::span<const Source> in_use) const {
+  return std::ranges::any_of(contacts_, [&](const Contact& contact) {
+    return !is_among(contact, in_use) && (!contact.answered_plainly() || contact.first != 0);
+  });
 }
 
 Contact* Scouts::find(uint64_t nonce) {

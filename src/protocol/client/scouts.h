@@ -25,6 +25,8 @@ struct Contact {
   uint8_t patience = 0;               // rounds until it is asked again, while a site is in use
   bool repeated = false;              // its request, so the answer may look slower than it was
   enum class State : uint8_t { unanswered, timeless, answered } state = State::unanswered;
+
+  bool answered_plainly() const { return state == State::answered && !repeated; }
 };
 
 class Scouts {
@@ -41,6 +43,8 @@ class Scouts {
   void favour_first();
   // Those whose offer is unknown or in doubt are asked afresh, and at once.
   void retry_silent();
+  // Whether a site other than that of the servers `in_use` may yet offer better.
+  bool awaits_offers(std::span<const Source> in_use) const;
 
   Contact* find(uint64_t nonce);
 
