@@ -31,7 +31,7 @@ double extreme(int side, const std::vector<Pin>& pins, double rate, double ticks
   double best = 1e18;
   for (const Pin& pin : pins) {
     const double since = ticks - ns(pin.at.ticks);
-    const double held = std::clamp<double>(since, 0, pin.hold / 1.0ns);
+    const double held = std::clamp<double>(since, 0, ns(LocalTime{pin.hold}));
     const double edge = ns(side < 0 ? pin.span.earliest : pin.span.latest) +
                         held * (1 + side * 150e-6) +
                         (since - held) / rate * limit(since < 0 ? -side : side);
@@ -43,10 +43,12 @@ double extreme(int side, const std::vector<Pin>& pins, double rate, double ticks
 // What a host makes of an exchange whose packets take no time.
 Trail told(const OwnTime& anchor, LocalTime received, LocalTime replied) {
   const Rates& rates = anchor.rates();
+  const LocalTime sent = received;
+  const LocalTime arrived = replied;
   const Answer given = answer(anchor.served(replied).value(), received, replied, rates);
   return anchor.track()
       .trail(given, received, replied, kEra, rates)
-      .unpacked(learn(given, received, replied, 0ns, rates), rates);
+      .unpacked(learn(given, sent, arrived, 0ns, rates), rates);
 }
 
 TEST(RecentPins, ATrailHoldsEveryTimeThatThePinsAllow) {

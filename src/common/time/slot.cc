@@ -39,6 +39,19 @@ struct Side {
     slot.course.per_tick.*rate = from.course.per_tick.*rate;
     slot.course.*lasts = from.course.*lasts;
   }
+  // An edge stays on its course, unless the new one is as good as the slot's span now, and as that
+  // course at its end. True if it stays.
+  bool keep_or_turn(const SpanOnCourse& went, const std::optional<SpanOnCourse>& goes,
+                    const Rates& rates, DelayedSlot& slot) const {
+    const Duration left{went.course.*lasts};
+    if (goes && !better(slot.slot.estimate.span, goes->span) &&
+        (left == 0ns || !better(went.at(left, rates), goes->at(left, rates)))) {
+      follow(*goes, slot);
+      return false;
+    }
+    if (left > 0ns) follow(went, slot);
+    return left > 0ns;
+  }
 };
 constexpr std::array kSides{
     Side{1, &Span::earliest, &Undelayed::earliest_age, &RateRange::slow, &Course::earliest_lasts},
@@ -135,15 +148,9 @@ DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last,
   span = both;
   const Span kept = old.delayed(0ns, 0ns);
   for (const Side& side : kSides) {
-    // An edge stays on its course, unless the new one is as good from now to the end of that.
-    const Duration left{went.course.*side.lasts};
-    const bool turns = goes && !side.better(both, goes->span) &&
-                       (left == 0ns || !side.better(went.at(left, rates), goes->at(left, rates)));
-    const bool stays = !turns && left > 0ns;
-    if (turns) side.follow(*goes, next);
-    if (stays) side.follow(went, next);
-    // So does one that is still narrowing, unless the new one is better from the start. A span that
-    // stays on its course can't take over from one that is spent.
+    const bool stays = side.keep_or_turn(went, goes, rates, next);
+    // An edge that is still narrowing stays, unless the new one is better from the start. A span
+    // that stays on its course can't take over from one that is spent.
     if ((stays || !old.spent(old.*side.age)) && side.better(kept, offered)) {
       next.held->edges.*side.edge = old.edges.*side.edge;
       (*next.held).*side.age = old.*side.age;

@@ -133,7 +133,7 @@ void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue) {
   // A reply's wait for those ahead of it in one system call is width for its host. So each goes
   // alone, until a backlog makes the calls that it saves worth more.
   const size_t group = batch.size() >= kBacklog ? batch.size() / 4 : 1;
-  responder_.offer_follow_ups(spare_room_.any() && !queue && group == 1);
+  responder_.offer_follow_ups(spare_room_.any() && queue == nullptr && group == 1);
   for (size_t first = 0; first < batch.size(); first += group) {
     answer(batch.subspan(first, std::min(group, batch.size() - first)), queue, *arrived_by,
            briefing);
