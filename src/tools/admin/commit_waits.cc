@@ -129,8 +129,10 @@ SiteWaits estimate_waits(const Roster& roster, const Geography& geography) {
 
   const Duration poll = std::min(settings.host_poll, kLongestSilence);
   for (auto& [site, scopes] : waits) {
-    const Duration host = host_hop(settings, poll, geography.local_trip(site)) +
-                          poll_age(settings, poll) + kReadMargin;
+    // The share of a site that gives no time has its hosts' whole way in it.
+    const Duration hop =
+        scopes[Scope::site] ? host_hop(settings, poll, geography.local_trip(site)) : 0ns;
+    const Duration host = hop + poll_age(settings, poll) + kReadMargin;
     for (auto& wait : scopes.all) {
       if (wait) wait = 2 * (*wait + host);
     }
