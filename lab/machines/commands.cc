@@ -88,6 +88,8 @@ void add_machine_commands(CLI::App& app, int& exit_code) {
                      "How long to wait for every host's first reading");
   machine.add_option("--listen", options.listen, "For other machines' messages");
   machine.add_option("--peer", options.peers, "Another machine's --listen; may be repeated");
+  machine.add_flag("--survey", options.survey,
+                   "Print the parts of the median and the widest half-width in each second");
   machine.callback(
       [arguments, &exit_code] { exit_code = exit_code_of(record_machine(*arguments)); });
 

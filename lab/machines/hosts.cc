@@ -65,11 +65,17 @@ void MachineHosts::watch_start() {
   }
 }
 
+std::optional<AgentReport> MachineHosts::report(size_t host) const {
+  const auto& view = hosts_[host].view;
+  auto notes = view ? notes_on(*view) : std::nullopt;
+  if (!notes) return std::nullopt;
+  return std::move(notes->report);
+}
+
 uint64_t MachineHosts::new_requests() {
   uint64_t all = 0;
-  for (const Host& host : hosts_) {
-    const auto own = host.view ? notes_on(*host.view) : std::nullopt;
-    if (own) all += own->report.counts.requests;
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    if (const auto own = report(host)) all += own->counts.requests;
   }
   const uint64_t before = std::exchange(requests_, std::max(requests_, all));
   return requests_ - before;

@@ -8,6 +8,7 @@
 #include "machines/machine.h"
 #include "platform/os/process.h"
 #include "platform/page/layout.h"
+#include "protocol/agent/report.h"
 #include "run/host_clock.h"
 
 namespace sc::lab {
@@ -29,6 +30,8 @@ class MachineHosts {
   Duration widest_at_start() const { return widest_at_start_; }
   // Of all agents, since the last call.
   uint64_t new_requests();
+  // Nothing, while the agent is writing it.
+  std::optional<AgentReport> report(size_t host) const;
 
  private:
   struct Host {

@@ -9,6 +9,7 @@
 #include "common/wire/codec.h"
 #include "machines/checker.h"
 #include "machines/hosts.h"
+#include "machines/survey.h"
 #include "platform/config/node_config.h"
 #include "platform/os/resolve.h"
 #include "platform/os/signals.h"
@@ -66,6 +67,7 @@ class MachineLoad {
       if (elapsed >= std::chrono::seconds{record.requests.size() + 1}) {
         record.requests.push_back(hosts_.new_requests());
         for (const Scope scope : scopes_) checkers_[scope].end_second();
+        if (options_.survey) survey(record.first_second + std::ssize(record.requests));
         continue;
       }
       take_chains();
@@ -129,6 +131,18 @@ class MachineLoad {
     const auto stamps = static_cast<uint64_t>(seconds * options_.stamps_per_s);
     for (; watched_ < watches; ++watched_) read(watched_ % options_.hosts);
     for (; stamped_ < stamps; ++stamped_) stamp(busiest_(random_));
+  }
+
+  void survey(int64_t second) {
+    const Scope narrowest = scopes_.back();
+    std::vector<SurveyedHost> surveyed;
+    surveyed.reserve(options_.hosts);
+    for (size_t host = 0; host < options_.hosts; ++host) {
+      const auto span = read(host)[narrowest].span;
+      auto report = hosts_.report(host);
+      if (span && report) surveyed.push_back({span->half_width(), std::move(*report)});
+    }
+    fmt::print("{}", survey_line(std::move(surveyed), narrowest, second));
   }
 
   void take_chains() {

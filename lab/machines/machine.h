@@ -23,6 +23,7 @@ struct MachineOptions {
   uint32_t ready_s = 60;
   std::string listen = "0.0.0.0:7350";
   std::vector<std::string> peers;
+  bool survey = false;  // print a `survey_line` in each second
 
   // As `spanclock_open_scope` takes them. Empty where no stamps are made.
   PerScope<std::string> scopes() const { return {{"cluster", region, site_scope ? "site" : ""}}; }
