@@ -37,6 +37,7 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   by_kernel += other.by_kernel;
   busy += other.busy;
   requests_per_s += other.requests_per_s;
+  pace = std::max(pace, other.pace);
   return *this;
 }
 
@@ -206,9 +207,11 @@ void ReplyThread::report_load(Duration busy, Duration over) {
   const double load = static_cast<double>(busy.count()) / static_cast<double>(over.count());
   crowded_ = load > (crowded_ ? kCalmLoad : kCrowdedLoad);
   last_key_.reset();
+  responder_.follow(briefing_.get().pace);
   responder_.on_load(load, over);
   const Duration extra = std::exchange(following_up_, 0ns);
   spare_room_.on_load(load + 1.0 * extra / over, responder_.pace() > 0ns, over);
+  counts_.pace = responder_.need();
   counts_.responder = responder_.counts();
   counts_.busy += busy + extra;
   counts_.requests_per_s =

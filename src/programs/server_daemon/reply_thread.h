@@ -25,6 +25,7 @@ struct Briefing {
   Baseline baseline;
   std::shared_ptr<const ServerKeys> keys;
   bool may_lease = false;  // see why_no_leases
+  Duration pace{};         // as in the sum of all threads' counts
 };
 
 struct ReplyCounts {
@@ -37,6 +38,7 @@ struct ReplyCounts {
   uint64_t by_kernel = 0;  // replies
   Duration busy{};
   double requests_per_s = 0;  // answered, in the last load period
+  Duration pace{};            // the longest that a thread needs
 
   uint64_t replies() const { return responder.answered + responder.timeless + by_kernel; }
 

@@ -19,7 +19,7 @@ constexpr double kLossNoise = 0.05;
 constexpr int kStrikesToBeSure = 3;
 constexpr Duration kHopefulDoubling = 2s;
 constexpr Duration kWaryDoubling = 2min;
-constexpr Duration kMemory = 30s;  // of a path that has become a little worse
+constexpr Duration kMemory = 30s;  // of a bad trial, and of a path that has become a little worse
 
 }  // namespace
 
@@ -121,10 +121,9 @@ void Capacity::on_calm(const Quality& seen, Duration period) {
   unloaded_.loss += (seen.loss - unloaded_.loss) * (seen.loss < unloaded_.loss ? 0.25 : creep);
   if (strikes_ < kStrikesToBeSure) {
     capacity_ *= std::exp2(1.0 * trial_.length / kHopefulDoubling);
-    if (capacity_ > 8 * most_carried()) {
-      capacity_ = kUnknown;
-      strikes_ = 0;
-    }
+    if (capacity_ > 8 * most_carried()) capacity_ = kUnknown;
+    // Trouble that comes back with the load was no passing fault.
+    if (since_cut_ > kMemory) strikes_ = 0;
   } else if (capacity_ < 2.5 * most_carried() && queue < period / kTimePerDrift / 8) {
     // More load pays only while its queue costs far less than the drift over a period.
     capacity_ *= std::exp2(1.0 * trial_.length / kWaryDoubling);

@@ -55,11 +55,11 @@ void Timetable::on_request(const HostRequest& request, bool local) {
 // doesn't chase a queue. Without a pace, which quantile it is holds hosts to their share.
 void Timetable::move_mark(Duration hop) {
   double under = std::clamp(kUnderAtFullShare + kUnderPerSurplus * surplus_, 0.05, 0.95);
-  if (pace_ > 0ns) under = pace_ > kLongestSilence ? kUnderIfOverfull : kUnderIfPaced;
+  if (pace() > 0ns) under = pace() > kLongestSilence ? kUnderIfOverfull : kUnderIfPaced;
   if (mark_ == 0ns) mark_ = hop;
   mark_ += scaled(mark_, (hop > mark_ ? under : under - 1) / std::max(hosts_, 32.0));
   // After a fault or the rush of a start, it may be far too high.
-  if (hop < (pace_ > 0ns || surplus_ > 0 ? mark_ / 2 : mark_ * 3 / 4))
+  if (hop < (pace() > 0ns || surplus_ > 0 ? mark_ / 2 : mark_ * 3 / 4))
     mark_ -= scaled(mark_, 1 / std::clamp(hosts_, 3.0, 64.0));
 }
 
@@ -82,8 +82,8 @@ void Timetable::on_load(double busy, Duration over, Duration poll) {
       1 / std::max({cost / kThreadsShare, 1 / (network_.requests_per_s() * kNetworksShare), 1e-9});
   const double left = std::max(budget - others_rate_, budget / 2);
   const Duration fills = std::min(scaled(1s, kRequestsPerPeriod * hosts_ / left), kSlowestPace);
-  pace_ = fills > std::min(poll, kLongestUnpaced) ? fills : 0ns;
-  period_ = std::min(std::max(poll, pace_), kLongestSilence);
+  need_ = fills > std::min(poll, kLongestUnpaced) ? fills : 0ns;
+  period_ = std::min(std::max(poll, pace()), kLongestSilence);
 }
 
 }  // namespace sc

@@ -4,7 +4,8 @@
 //
 // The pace is the period at which its hosts fill its budget: 45% of what the network carries, or
 // 70% of its own time. The rest is for the hosts of a server that dies. It counts the hosts and
-// stores none, since the waits that one reports add up to a second in each second.
+// stores none, since the waits that one reports add up to a second in each second. All threads
+// name the same pace, or else the hosts of one would fill the network that they share.
 //
 // The mark is the hop above which a host comes early; see agent/schedule.h.
 //
@@ -28,9 +29,12 @@ class Timetable {
   }
   // The thread worked for the share `busy` of the last `over`. Hosts' own period is `poll`.
   void on_load(double busy, Duration over, Duration poll);
+  // The longest `need` of the server's threads.
+  void follow(Duration need) { longest_need_ = need; }
 
-  // 0 while there is room for all hosts at their poll.
-  Duration pace() const { return pace_; }
+  // The pace that this thread's own hosts call for; 0 while there is room for them at their poll.
+  Duration need() const { return need_; }
+  Duration pace() const { return std::max(need_, longest_need_); }
   // 0 until a host has reported a hop.
   Duration mark() const { return mark_; }
 
@@ -47,7 +51,8 @@ class Timetable {
   Capacity network_;
   Seen seen_;
   Duration period_ = Settings{}.host_poll;
-  Duration pace_{};
+  Duration need_{};
+  Duration longest_need_{};
   Duration mark_{};
   double hosts_ = 0;
   // Means over a third of a second.
