@@ -67,12 +67,27 @@ TEST_F(Scheduling, AHostComesEarlyByWhatItsHopIsOverTheMark) {
   EXPECT_EQ(steady(10ms), 125ms);
 }
 
-TEST_F(Scheduling, QueuesAndARisingPaceLeaveNoRoomToComeEarly) {
-  settle(200ms, 500ms);
-  conditions.pace = 1s;
-  EXPECT_EQ(steady(10ms), 750ms);
-  conditions.round_trip = 40ms;
+TEST_F(Scheduling, QueuesLeaveNoRoomToComeEarly) {
+  settle(200ms, 1s);
+  conditions.round_trip = 80ms;
   EXPECT_EQ(steady(10ms), 1s);
+}
+
+TEST_F(Scheduling, APacedHostTakesNoMoreThanALongerPaceCanMakeUpFor) {
+  for (const Phase phase : kPhases) {
+    if (phase == Phase::vetting) continue;
+    for (const auto& [pace, allowed] : {std::pair{1s, 5}, {2s, 3}}) {
+      settle(200ms, pace);
+      const LocalTime start = now;
+      for (int n = 0; n < 200; ++n) gap_after({phase, 2, false, 10ms});
+      EXPECT_LT(400.0 * pace / (now - start), allowed * 1.06) << static_cast<int>(phase);
+    }
+  }
+}
+
+TEST_F(Scheduling, APacedHostMendsARunOfLatePacketsWithWhatItHasSaved) {
+  settle(200ms, 1s);
+  for (int n = 0; n < 6; ++n) EXPECT_EQ(steady(10ms), 125ms);
 }
 
 TEST_F(Scheduling, RequestsInVainAreLittleMoreThanTheUsualShare) {

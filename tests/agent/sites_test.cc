@@ -420,6 +420,30 @@ TEST(Sites, HostsFallBackOnAnotherSiteAndComeHome) {
   EXPECT_EQ(world.hosts[0].agent.report().other_site, 0);
 }
 
+TEST(Sites, PacedHostsAskIdleServersNoMoreOftenThanTheirOwn) {
+  Sites world("a");
+  for (size_t n = 0; n < 3; ++n) world.servers[n].cost = 8ms;
+  world.run(20s);
+  const uint64_t at_home = world.run(10s).requests;
+  ASSERT_LT(at_home, 4000);
+  world.set_site_a(&FakeServer::up, false);
+  world.run(10s);
+  const Seen away = world.run(10s);
+  EXPECT_TRUE(healthy(away, 2ms));
+  EXPECT_LT(away.requests, at_home * 3 / 2);
+}
+
+TEST(Sites, JitterDoesNotChaseHostsBetweenTwoEqualSites) {
+  Sites world("a");
+  world.wan[{"a", "c"}] = world.wan[{"a", "b"}] = world.lan = 500us;
+  world.jitter = 500us;
+  world.run(20s);
+  const uint64_t at_home = world.run(10s).requests;
+  world.set_site_a(&FakeServer::up, false);
+  world.run(10s);
+  EXPECT_LT(world.run(10s).requests, at_home * 5 / 4);
+}
+
 TEST(Sites, HostsMoveToServersThatTheirSiteGains) {
   Sites world("edge");
   world.run(2s);

@@ -19,17 +19,16 @@ constexpr std::array kColdGaps{Gap{24ms, 0.5},   Gap{48ms, 0.5},   Gap{600ms, 0.
 constexpr Duration kVettingGap = 100ms;
 constexpr double kSilentGap = 0.3;  // of a period
 
-// While requests are in vain, a host may send so many a period. It may run ahead of that by so many
-// periods, but not once it gets no time, unless it is paced and so has few rounds to spare.
+// While requests are in vain, a host may send so many a period. A paced host pays for all of them,
+// and may always send so many a pace. While it has its time, it may spend what it saved in so many.
 constexpr double kAllowance = 1.15 * kRequestsPerPeriod;
+constexpr double kPacedAllowance = 1.5 * kRequestsPerPeriod;
 constexpr double kCredit = 1.5;
+constexpr double kPacedCredit = 4;
 
-// A host comes early by this share of a period at most, or by the second while the pace is rising.
-constexpr double kEarliest = 0.875;
-constexpr double kEarliestInACrowd = 0.25;
-// It also waits so many round trips for each request, or twice as many at a start or under a pace.
-// Queues lengthen those, so hosts that are all too wide at once slow down before any server tells
-// them to.
+constexpr double kEarliest = 0.125;  // of a period
+// A host also waits so many round trips for each request, or twice as many at a start. Queues
+// lengthen those, so hosts that are all too wide at once slow down before any server tells them to.
 constexpr int kTripsPerRequest = 12;
 // Gaps vary by so much, or hosts that met the same queue would return together.
 constexpr double kSpread = 0.03;
@@ -63,9 +62,8 @@ void Schedule::begin(LocalTime now, double draw) {
   // Hosts that thaw together are late together.
   in_step_ |= now - next_ > Settings{}.host_poll || jumped_ >= began_;
   streak_ = last_.phase == std::exchange(before_, last_.phase) ? std::min(streak_ + 1, 16) : 0;
-  pace_before_ = pace_;
   paid_until_ =
-      last_.missed
+      last_.missed || pace_ > 0ns
           ? owed_until_
           : std::min(paid_until_ + scaled(now - began_, kRequestsPerPeriod / kAllowance), now);
   began_ = now;
@@ -77,18 +75,28 @@ void Schedule::end(const Round& round, const Conditions& conditions, LocalTime n
   last_ = round;
   pace_ = conditions.pace;
   next_ = began_ + wanted_gap(conditions);
-  owed_until_ = paid_until_;
-  if (round.missed && pays(round.phase)) {
-    const double credit = got_time(round.phase) || pace_ > 0ns ? kCredit : 0;
-    const Duration period = conditions.period();
-    owed_until_ = std::min(std::max(paid_until_, began_ - scaled(period, credit)) +
-                               scaled(period, round.requests / kAllowance),
-                           began_ + std::max(period, kLongestRetry));
-  }
+  owed_until_ = debt(conditions.period());
   next_ = std::max(next_, owed_until_);
   if (is_silent(round.phase) && !is_silent(before_))
     next_ = std::min(next_, began_ + scaled(kLongestFirstRetry, 1 - kPacedSpread * draw_));
   next_ = std::max(next_, now);
+}
+
+// When the last round will have been paid for.
+LocalTime Schedule::debt(Duration period) const {
+  const auto after = [this](Duration per, double allowance, double credit) {
+    const Duration saved = got_time(last_.phase) && pays(last_.phase) ? scaled(per, credit) : 0ns;
+    return std::max(paid_until_, began_ - saved) + scaled(per, last_.requests / allowance);
+  };
+  const Duration longest = std::max(period, kLongestRetry);
+  if (pace_ == 0ns || last_.phase == Phase::vetting) {
+    if (!last_.missed || !pays(last_.phase)) return paid_until_;
+    return std::min(after(period, kAllowance, kCredit), began_ + longest);
+  }
+  // Servers make up for early rounds with a longer pace, as far as the longest silence lets them.
+  const double room = last_.missed ? 0 : 1.0 * kRequestsPerPeriod * kLongestSilence / pace_;
+  return std::min(after(pace_, std::max(kPacedAllowance, room), kPacedCredit),
+                  began_ + scaled(longest, 1 - kPacedSpread * draw_));
 }
 
 Duration Schedule::wanted_gap(const Conditions& conditions) const {
@@ -130,11 +138,8 @@ Duration Schedule::steady_gap(const Conditions& conditions) const {
   const bool paced = conditions.pace > 0ns;
   const Duration room =
       last_.phase == Phase::warming && !paced ? 0ns : tolerated_hop(conditions) - last_.hop;
-  const bool rising =
-      period > scaled(std::max(pace_before_, conditions.poll), 1 + kEarliestInACrowd);
-  const double earliest = rising ? kEarliestInACrowd : kEarliest;
-  const double share = std::clamp(1.0 * room / (conditions.drift + 1ns), 1 - earliest, 1.0);
-  const Duration trips = (paced || last_.phase == Phase::warming ? 2 : 1) * kTripsPerRequest *
+  const double share = std::clamp(1.0 * room / (conditions.drift + 1ns), kEarliest, 1.0);
+  const Duration trips = (last_.phase == Phase::warming ? 2 : 1) * kTripsPerRequest *
                          std::min(last_.requests, 2) * conditions.round_trip;
   const Duration gap = std::clamp(trips, scaled(period, share), period);
   if (paced) return scaled(gap, 1 + kPacedSpread * (draw_ - 0.5));

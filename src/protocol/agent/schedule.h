@@ -3,8 +3,8 @@
 // When a host asks. It reads no clock and draws no numbers, and nothing else sets the next round.
 //
 // Each round ends in a phase, and each phase has one rule for the gap to the next. Two limits hold
-// in all of them: requests that go unanswered are paid for by waiting, so that no fault multiplies
-// the traffic, and no gap is longer than kLongestSilence.
+// in all of them: requests that go unanswered or exceed a pace are paid for by waiting, so that no
+// fault multiplies the traffic, and no gap is longer than kLongestSilence.
 //
 // The hop is all of the half-width that the servers' pins don't account for.
 
@@ -42,7 +42,7 @@ struct Conditions {
   Duration drift{};  // of a span, over one period
   Duration least_hop{};
   Duration luck{};        // how much shorter than usual a lucky round trip is
-  Duration round_trip{};  // with the waits in their queues, and for the host's own processor
+  Duration round_trip{};  // the usual one, with the waits for the host's own processor
   Duration timeout{};
 
   Duration period() const { return std::min(std::max(poll, pace), kLongestSilence); }
@@ -78,6 +78,7 @@ class Schedule {
   Duration tolerated_hop(const Conditions& conditions) const;
 
  private:
+  LocalTime debt(Duration period) const;
   Duration wanted_gap(const Conditions& conditions) const;
   Duration steady_gap(const Conditions& conditions) const;
 
@@ -91,9 +92,8 @@ class Schedule {
   LocalTime owed_until_ = paid_until_;  // and with it
   Duration waited_{};
   Duration usual_hop_{};
-  Duration best_hop_{};     // of late
-  Duration pace_{};         // as this round ended
-  Duration pace_before_{};  // and the last
+  Duration best_hop_{};  // of late
+  Duration pace_{};      // as this round ended
   float draw_ = 0;
   uint8_t streak_ = 0;  // earlier rounds in a row that ended as the one before this
   Phase before_ = Phase::vetting;

@@ -31,6 +31,9 @@ class Finder {
   bool is_away() const { return is_away_; }
   Pool& active() { return is_away_ ? away_ : home_; }
   const Pool& active() const { return is_away_ ? away_ : home_; }
+  // The period that servers ask for; 0 if they have room. A host that is away keeps to its own
+  // site's too, since servers can't find what their network carries from guests' reports.
+  Duration pace() const { return std::max(home_.pace(), away_.pace()); }
 
   // With all but the host's own time.
   HostRequest request(const Inquiry& inquiry);
