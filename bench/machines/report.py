@@ -49,7 +49,7 @@ def print_causes(machines: list[Table], surveys: list[Table], begin: int, end: i
     seconds = range(machines[0]["zero"] + begin + 1, machines[0]["zero"] + end + 1)
     each = [[line for line in surveys if line["second"] == second] for second in seconds]
     if any(each):
-        widest = [max(s, key=lambda line: line["widest"]["half_width"]) for s in each if s]
+        widest = [max(s, key=lambda line: int(line["widest"]["half_width"])) for s in each if s]
         print("  median host:", parts([line["median"] for lines in each for line in lines]))
         print("  widest host:", parts([line["widest"] for line in widest]))
     for kind in "server", "hosts":
@@ -64,7 +64,7 @@ def print_phases(verdict: Table, phases: Table, late: int) -> None:
     """The verdict's seconds begin `late` after the story's."""
 
     def row(title: str, series: list[float], summary: Any) -> None:
-        spans = [series[max(a - late, 0) : max(b - late, 0)] for a, b in phases.values()]
+        spans = [series[slice(max(a - late, 0), max(b - late, 0))] for a, b in phases.values()]
         print(f"{title:28}" + "".join(f"{summary(s) if s else float('nan'):11.2f}" for s in spans))
 
     print(f"{'worst second p99.9, ms':28}" + "".join(f"{name:>11}" for name in phases))
