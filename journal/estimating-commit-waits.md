@@ -33,6 +33,9 @@ Harrowgate-lan comes nearest to a miss among the files, at 0.92 of the allowance
 **Lopsided loops.** A round trip hides its own asymmetry, but a loop of three sites that is quicker one way does change the shape. So each status now gives a link's skew against the servers' spans. Without it, 19 of 272 figures missed in four layouts that otherwise had no miss.
 `init` can't know that, and was tested on even links only. For Harrowgate's, which are up to 10% lopsided, it gives 0.45, 0.45, 3.64 and 7.31 ms, where real processes had 0.48, 0.48, 3.79 and 7.60.
 
+**Which round trip `init` wants.** Servers filter out some of the jitter. With the least round trip, 2 layouts of 40 had a miss, all short. With the mean it was also 2 of 40.
+With the figure halfway between them, 1 of 519 figures missed, in 60 layouts.
+
 **Guesses.** Without coordinates nobody knows the floors, and without round trips nobody knows the routes. Both guesses take a packet to need 2.3 times as long as light, and say that they are guesses.
 They are not within 10%: for Harrowgate with coordinates, the guess is 4.1 ms in Carteret and 4.7 in Chicago, against 2.7 and 5.1. So `status` takes `--place`, to try the true ones.
 

@@ -128,7 +128,8 @@ TEST_P(CommitWaitsOfADrawnLayout, AreForetoldByStatus) {
   expect_status_to_foretell(drawn_layout(GetParam()), 3 + GetParam() % 2);
 }
 
-// Round trips can't show that a loop of sites is quicker one way, so here none is.
+// Round trips can't show that a loop of sites is quicker one way, so here none is. They are
+// given as docs/commands.md asks.
 TEST_P(CommitWaitsOfADrawnLayout, AreForetoldByInit) {
   const Scenario layout = drawn_layout(GetParam());
   Scenario scenario = plain(layout, 4 - GetParam() % 2);
@@ -142,7 +143,7 @@ TEST_P(CommitWaitsOfADrawnLayout, AreForetoldByInit) {
   for (auto& [sites, paths] : scenario.links) {
     paths[1] = paths[0];
     given.pairs.push_back({scenario.sites[sites[0]].name, scenario.sites[sites[1]].name,
-                           2 * (paths[0].delay + paths[0].jitter)});
+                           2 * paths[0].delay + paths[0].jitter});
   }
   const Roster roster = roster_of(scenario);
   given.pairs = expected_pairs(roster, given.pairs);
