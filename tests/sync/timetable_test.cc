@@ -113,6 +113,31 @@ TEST_F(Crowd, IsNotSlowedByDelaysThatSpareTheQuickerExchanges) {
   EXPECT_EQ(timetable.pace(), 0s);
 }
 
+TEST_F(Crowd, ForgetsOneBurstWithinThreeSeconds) {
+  hosts = 6000;
+  round_trip = 50us;
+  pass(2s);
+  round_trip = 350us;
+  pass(800ms);
+  ASSERT_GE(timetable.pace(), 2 * kPoll);
+  round_trip = 50us;
+  pass(3s);
+  EXPECT_EQ(timetable.pace(), 0s);
+}
+
+TEST_F(Crowd, BearsAQueueThatCostsLessThanDriftOrThanItsPath) {
+  for (const auto& [path, queue] : {std::pair{50us, 50us}, {50us, 60us}, {1500us, 300us}}) {
+    timetable = {};
+    round_trip = path;
+    pass(2s);
+    round_trip += queue;
+    for (int step = 0; step < 100; ++step) {
+      pass(kStep);
+      ASSERT_EQ(timetable.pace(), 0s) << path.count() << " + " << queue.count();
+    }
+  }
+}
+
 TEST_F(Crowd, OfAnotherSiteSlowsNobodyByItsOwnPath) {
   local = false;
   loss = 0.5;
