@@ -24,4 +24,6 @@ For the third, the reserve could be worked out from the anchors' spans with no n
 | The only link of a region of two sites is slow or lags. Its steerer can't tell which end is at fault, as the cluster's can. | 1106, 1249, 41000059 | The cluster's verdicts, in the anchors' reports. |
 | A deaf site holds half of a region's votes, and the other half takes over only after 1.6 s. | 41000953 | Not looked into. |
 | A host's first span is from a server that has its time from another site, a moment before its own first pin. The judge binds it at once. Level 3 has this too. | 23, 1301, 41001005 | |
-| A server that lost its disk in a cut can't vote, and the judge counts it as working. | 70774 | The judge. |
+| After a word, a host reads the old era in the moment in which the judge has ended the excuse but not yet begun its grace. | 41001660, 41002483 | The judge, if that is the cause; it is a guess. |
+| A scope that comes back by ties, or after all its servers were paused, is wider than the judge allows. | 41000718, 41001312, 41001552, 41002037 | Not looked into. |
+| A server that lost its disk in a cut can't vote, and the judge counts it as working. | 70774, 41003050 | The judge. |

@@ -49,7 +49,8 @@ beside narrow servers, whatever the excuse, and a wait beside three hosts that c
 
 ## What stays
 
-- If most voters may have accepted the first frame after ties, and the steerer dies before it announces a pin, the old era is barred and the new has no span. The scope waits for an era. That is by reading.
+- If the servers restart between the first frame after ties and the hosts' next sync, the old era is barred and the new has no span. The scope widens, and waits for an era beside hosts that can read.
+  We took that window for one round trip, until seeds 41001665 and 41002120 hit it. The floor could name the era that its own continues, whose spans would then serve.
 - Servers that were removed in a cut vote, but give no time, so `rival-servers-added-in-a-cut` goes on from the new servers' 11 ms. A server may have been removed because it lied, and two such would outvote nobody.
 - `two-reboot-late-in-a-cut` narrows slowly from 2.6 ms. The two that rebooted were a majority, so the third can't show that nobody steered.
 - A liar in a site of two that jumps during a change of voters bounds the lost frames by its own span. The scope then widens at 0.05 ms a second for as long as the jump.
