@@ -41,6 +41,18 @@ Giving each thread a range of `seq`, found by bisecting the files, needs a buffe
 That is far above the copy's 15 ns. About half is the general parser. A second parser for plain rows would cut that, but the aim doesn't need it, and 32 cores should
 already outrun a disk.
 
+## A billion events on 32 cores
+
+The first such run was ended after 330 s with its output lost. The suspects were the generator, the guest's memory, and the merge. All were innocent: the generator
+wrote its 61 GB in under 30 s, and `--by seq` took 24 s. But `--by file` read 0.9 GB a second, which is 15 million events, and kept only 4 cores busy. Nobody had
+seen that, because it had only ever run on 4.
+
+Each block takes two short steps in turn, and a thread whose turn came had to be woken for it. So all queued behind the scheduler, which in this guest
+[often wakes a thread on a busy CPU](one-queue-for-waits.md#go-again). Now the thread that frees a step also makes it. On 100 million events, with a busy host, `--by file` then
+did 28 to 30 million a second in 2,000 files, and 68 to 71 in one.
+
+`--by seq` meets at a barrier twice a round, so a stalled vCPU stops all. Of three runs before that change, two went at 39 and 41 million a second, and one, while the host was busy, at 18.
+
 ## What went wrong
 
 - A table of all blocks, kept for naming lines, would have grown by gigabytes in a day. A stamp now carries its file, line and offset. That costs sorting 96 bytes a record in place of 88.

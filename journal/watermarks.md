@@ -37,6 +37,32 @@ I guessed that the two locks would be nearly the whole cost. They are under half
 second crossing into C dominates: Rust added 25 ns, Java 63, Go 124 and Python 215 with the first version, and 12, 43, 99
 and 333 with the last. Each is one noisy run.
 
+## The second crossing
+
+A crossing alone costs Go about 40 ns and Java 15, so no tuning of C could bring them under 20. These are ns added to an id, in rounds in turn with
+plain ids, on a quiet machine unless they are marked.
+
+| | 1 thread | 3 threads | 1,000 in flight | `watermark` |
+| --- | --- | --- | --- | --- |
+| Go, through C | 73 | 89 | 83 | 103 |
+| Go keeps the floor and the lanes itself (chosen) | 17 | 25 | 22 | 387 |
+| Java, through C; busy | 35 to 42 | 76 to 113 | 124 to 127 | 59 |
+| Java keeps them, with monitors, and one id beside a `TreeSet`; busy | 28 | 16 | 132 | 459 |
+| monitors and a sorted array | 30 | 36 | 41 | |
+| an exchange to lock and a plain store to unlock, which also says "empty" (chosen); busy | 22 to 24 | 15 to 47 | 28 to 60 | 66, quiet |
+| Python, with methods in Python | 200 | | | |
+| Python, with a class in C (chosen) | 26 | | | 74 |
+
+Neither language can cheaply name the thread, and an id may end on another. So the lane is chosen by the id's unique part, which a thread keeps for
+a tick of the coarse clock, and `end` goes straight to it. The price is that the rule of the floor now stands in three places, each with the tests of
+the race, and that Go's watermark locks 64 lanes. At one watermark a millisecond, that pays from 5,000 ids a second.
+I expected the tree to do, since one id in flight is the usual case. With many it gained nothing over C.
+
+Dropped on paper: a cell in C's memory that the language clears to end an id, which needs a second, private ABI and a version against reuse; and a few cells in
+the language in front of C's writer, where a program with many ids in flight would cross three times.
+
+Python's figure is flattered: `next_id` still has a method in Python around it, and `begin` has none. What remains is one more call of a built-in, and C's 10 ns.
+
 ## The example
 
 - **The count, not the ids.** A merger can't tell a repeat by its id, since a refused event gets a new one. So it
@@ -55,3 +81,40 @@ The fault test passed with 292,000 events, of which 20,273 were stamped again. F
 | send again what the welcome had counted | twice, reordered |
 | drop refused events | missing |
 | accept a fenced session's events | a writer exits: the merger has lost count |
+
+## The stream's lag
+
+On a quiet machine, three runs carried 3.0 million events a second from 1,000 writers, with a median lag of 2.9 to 3.0 ms and a p99 of 4.2 to 4.6. The
+commit wait was 0.15 ms, so the aim is about 2.2.
+
+**The roofline.** An event is final once the slowest of all writers has ticked after its commit wait, which among 1,000 is a whole tick: 1.15 ms. But events also
+waited for a tick to be stamped, in the example and the benchmark alike. That made the least p99 2.15 ms, before any transport.
+
+**The profile.** I suspected the one thread that sorts, and the scan of 1,000 members. They take 16 and 11 µs a pass. A `recv` takes 3.7 µs, so eight readers,
+which also acknowledge, always found a full batch, and held its first packet for 240 µs. The merger's lock was busy 36% of the time, in turns of 16 µs,
+yet its p99 wait was 250 to 330 µs, all in waking. Spinning first made that 36 to 46.
+
+One run of 2 s each, on a guest whose host was busy at times. Two others, left out here, had medians of 5.6 and 9.0 ms.
+
+| lag in ms | median | p99 |
+| --- | --- | --- |
+| as before | 3.31 | 9.1 |
+| only: spin for the lock | 2.84 | 3.9 |
+| only: never block in `epoll_wait` | 3.21 | 4.8 |
+| only: stamp events as they come, and tick out of step | 2.95 | 4.3 |
+| all three | 2.39 | 3.2 |
+| all three, and batches of 16 | 2.33 | 3.1 |
+| all three, and 12 readers | 2.06 | 2.7 |
+
+All were kept but the second, whose gain didn't repeat. Then, in the calmest of three rounds, where the vCPUs waited 2 s for the host in all:
+
+| lag in ms | median | p99 | p99 in the other rounds, with waits of 27 and 56 s |
+| --- | --- | --- | --- |
+| chosen | 1.81 | 3.1 | 3.5, 13 |
+| never block in `epoll_wait` | 1.86 | 5.8 | 2.8, 6.2 |
+| that, with 18 readers | 1.88 | 3.9 | 8.5, 7.8 |
+| readers never sleep | 1.58 | 2.6 | 2.8, 10 |
+| nor do the writers | 1.58 | 2.5 | 3.2, 20 |
+| and they tick every 0.75 ms | 1.37 | 2.5 | 11, 9.2 |
+
+So even 28 cores that only poll miss the aim, and an example shouldn't keep them busy. A pause of any one thread holds up the whole stream.
