@@ -49,7 +49,8 @@ seen that, because it had only ever run on 4.
 
 Each block takes two short steps in turn, and a thread whose turn came had to be woken for it. So all queued behind the scheduler, which in this guest
 [often wakes a thread on a busy CPU](one-queue-for-waits.md#go-again). Now the thread that frees a step also makes it. On 100 million events, with a busy host, `--by file` then
-did 28 to 30 million a second in 2,000 files, and 68 to 71 in one.
+did 28 to 30 million a second in 2,000 files, and 68 to 71 in one. On the billion, with a calm host, it did 85, and `--by seq`, which takes the same turns, 55.
+The whole benchmark now takes 210 s. Old and new ran on different guests, and not in turn.
 
 `--by seq` meets at a barrier twice a round, so a stalled vCPU stops all. Of three runs before that change, two went at 39 and 41 million a second, and one, while the host was busy, at 18.
 

@@ -118,3 +118,14 @@ All were kept but the second, whose gain didn't repeat. Then, in the calmest of 
 | and they tick every 0.75 ms | 1.37 | 2.5 | 11, 9.2 |
 
 So even 28 cores that only poll miss the aim, and an example shouldn't keep them busy. A pause of any one thread holds up the whole stream.
+
+The benchmark itself, three runs of each version in turn:
+
+| lag in ms | median | p99 |
+| --- | --- | --- |
+| before | 2.96, 3.09, 3.48 | 4.25, 4.70, 8.49 |
+| after | 1.81, 1.82, 1.89 | 2.67, 2.85, 3.27 |
+
+About 0.4 ms of that gain is the benchmark's own change to stamping events as they come. I blamed the rest of the tail on the guest. But 28 threads that only nap and read
+the clock had all run again within 0.26 to 0.43 ms at p99. An event passes three such threads, so that may be much of the miss, but it isn't shown to be all. Not tried:
+datagrams with `recvmmsg`, which would spare most of the readers' work, and would need their own resending.
