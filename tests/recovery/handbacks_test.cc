@@ -630,6 +630,16 @@ TEST_F(HandingBackAfterAFreeze, SoDoThoseThatHaveHadANewFrame) {
   EXPECT_TRUE(holds_the_truth());
 }
 
+// Spans are half as wide as the freeze, so just one of the four frozen hosts touches the others.
+TEST_F(HandingBack, OutvotedHostsMakeNoMajorityOfTheSiteForOneThatIsNot) {
+  add_hosts(7, 0ms, kEra, 25ms);
+  hosts_site = kSite;
+  add_hosts(3, 0ms, kEra, 23ms);
+  add_hosts(3, -50ms, kEra, 23ms);
+  add_hosts(1, -50ms, kEra, 26ms);
+  EXPECT_GE(take().value().estimates.cluster().value().span.latest, kTrue + 1s);
+}
+
 TEST_F(HandingBack, ExactlyHalfThatAreWrongSetNoEdge) {
   add_hosts(4, 500us);
   add_hosts(4);

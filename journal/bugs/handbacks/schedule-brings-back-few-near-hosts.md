@@ -36,6 +36,12 @@ What closed it:
 
 The cost is 0.4 s more until servers that all rebooted have their time, in a lone site with under 60 hosts. The four were not measured apart on real processes; each of the first three has a unit test that fails without it.
 
+## The third case still failed one run in ten
+
+Eight runs had passed, which was too few. A log of every count showed all 14 hosts in each, so timing was no longer the cause. Each reboot leaves spans 2 ms wider, and at the twelfth they are
+half as wide as the freeze. Then one frozen host touches the sound ones, and three don't. Those three were dropped before the dissent was counted, which left too few hosts for any,
+but after the site's median was taken, which they had decided. Now they are dropped first.
+
 ## `recover` overlooked a host that got new frames
 
 `recover_after_shorter_takeover` failed once: a false `recover` was taken, although a host reached all three servers. It then passed 8 runs of 8, with an agent
