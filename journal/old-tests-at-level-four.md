@@ -20,6 +20,7 @@ We first took the other 32 for noise. At least two weren't: the load had only ma
 | `recover_overlooks_site_scope`, after that fix | The sites got no time at all. | D ends at half the refusal limit, and the cluster was wider, so no first pin fitted the tie. The claim's wait had hidden that on real processes. The simulator hid it too, by sitting out an era's wait before the measured time. | A birth beside such a D takes all the width that it may. |
 | the same case, before | `recover --no-host-survived` exited 0, though both sites had refused the word. | The command dropped the refusals of scopes that it hadn't been told to name. | It exits 1, and says that the word was taken only for cluster time. |
 | `Recover.SkipsTheWait…` | Just after a blackout, `status` named the command for one site. | A scope's steerer counts down before the cluster's does. | No scope's remedy is named while a majority answers and none has cluster time. |
+| `survivor-restarts-before-recover` | `status` counted down to a scope's era while every host had its time. | A term's first rounds have no anchors. | A steerer names no wait in its first 400 ms. |
 | `many_admins_livelock` | Twenty `member add` at once took 11.1 s, against a timeout of 10 s each. | Two saves of the table followed each change. | Queued changes go first, and one table follows them: 6.6 s. Each is one run. |
 
 We first had hosts keep their site's span out of sight whenever it lost its scope ([the patch](old-tests-at-level-four.patch)). A site beside others then needs no word either, but comes back as wide as
@@ -34,7 +35,7 @@ A cluster whose half-width is over three quarters of the refusal limit still giv
 - A stray can't be a second wrong in its site's scope, so three tests of the agent make it wrong in the cluster's alone. They run at both levels.
 - A site that returns after `--down-for` can now take that word for itself. The case requires that the word then narrows it.
 - Five tests of the judge's terms for D and for the cluster's majority name level 3.
-- The small audit's story takes 350 s. Four episodes wait a minute each for an era, and its sites of one server and one host now have eras of their own.
+- The small audit's story takes 350 s. Four episodes wait a minute each for an era, and its sites of one server and one host now have eras of their own. With the judging, it passed in 533 s on the busy machine.
 
 ## Fifteen minutes on real processes
 

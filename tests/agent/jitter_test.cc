@@ -85,6 +85,15 @@ TEST(Jitter, TheBestEdgesOfSeveralRoundsAreKeptAtTenRequestsASecond) {
   EXPECT_LT(seen.requests, 100 * 30 * 10.1);
 }
 
+// One answer a round narrows a span, but only two test the one from before the step.
+TEST(Jitter, AStepOfTheWallClockIsSoonTested) {
+  Anchored world(550us, 500us, 20);
+  world.run(10s);
+  for (FakeHost& host : world.hosts) host.wall_steps = 20ms;
+  world.run(2s);
+  for (const FakeHost& host : world.hosts) EXPECT_FALSE(host.agent.report().untested);
+}
+
 TEST(Jitter, ALiarGainsNothingFromEarlierRoundsNorFromTheLiarBeforeIt) {
   for (const Duration error : std::vector<Duration>{700us, -700us, 2ms, -2ms}) {
     Anchored world(550us, 500us);

@@ -170,6 +170,15 @@ TEST(OwnTime, ANarrowSpanFromAnotherSiteHidesNoNewerFrame) {
   EXPECT_EQ(time.served(kSent).value().basis, now);
 }
 
+// Hosts show a cut-off server by this that others still steer.
+TEST(ServersBasis, FollowsNewsThatIsTooWideToNarrowTheSpan) {
+  const ClusterTime now{1000s};
+  OwnTime time(kClusterScope, kEra);
+  ASSERT_TRUE(time.learn(Provenance::home, {kSent, Span{now, now}.padded(1ms), now - 10s}, {}));
+  ASSERT_TRUE(time.learn(Provenance::home, {kSent, Span{now, now}.padded(5ms), now}, {}));
+  EXPECT_EQ(time.served(kSent).value().basis, now);
+}
+
 TEST(ServerFloors, ALinkBeginsAgainWhenItsFloorRises) {
   const auto exchange = [](LocalTime at, Duration out, Duration back) {
     return Link{1, {at, at + out}, {at + out, at + out + back}};
