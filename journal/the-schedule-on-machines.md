@@ -9,3 +9,6 @@ loopback has no queue ahead of a server, and its servers share their processors 
    That takes 29 machines with two cores: nine servers, and twenty for the hosts of one site.
 2. An allowance for each paced host ends the simulator's storms. Does it cost the widest hosts their retries on real machines? The same 29.
 3. Do the final rules meet the aims, in turn with 0.4.0? The same 29.
+4. Do 96 servers and 250,000 agents on three continents hold through the steerer's death, a lost site and a cut-off one, in every scope? No slice has the
+   steerer's load, the long links and the cold crowd together. A machine with two cores was 30% busy with 750 hosts, so 160 with four carry them at twice
+   the request rate. With the servers that is 832 cores, or 14 core-hours a minute. A rehearsal has one site at full size, and three servers in each other.
