@@ -107,6 +107,18 @@ TEST_F(Crowd, IsSlowedOnlyBrieflyByAWorsePathOrAPassingFault) {
   }
 }
 
+TEST_F(Crowd, StaysPacedIfAQueueComesBackWheneverItIsNot) {
+  pass(2s);
+  for (int n = 0; n < 3; ++n) {
+    ASSERT_EQ(timetable.pace(), 0s) << n;
+    round_trip = 2ms;
+    for (int step = 0; step < 20 && timetable.pace() == 0s; ++step) pass(kStep);
+    round_trip = 100us;
+    pass(12s);
+  }
+  EXPECT_GT(timetable.pace(), 0s);
+}
+
 TEST_F(Crowd, IsNotSlowedByDelaysThatSpareTheQuickerExchanges) {
   stall = 20ms;
   pass(1s);
@@ -159,6 +171,14 @@ TEST_F(Crowd, IsPacedEvenIfAllItsRequestsAreTooOldToRead) {
     timetable.on_load(1, kStep, kPoll);
   }
   EXPECT_NEAR(timetable.pace() / 1ms, 1100, 100);
+}
+
+TEST_F(Crowd, KeepsToTheBusiestThreadsPaceWithoutProlongingIt) {
+  cost = 60us;
+  timetable.follow(1s);
+  pass(10s);
+  EXPECT_EQ(timetable.pace(), 1s);
+  EXPECT_EQ(timetable.need(), 0s);
 }
 
 TEST_F(Crowd, ThatNoPaceCanFitIsToldSo) {
