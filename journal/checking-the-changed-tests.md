@@ -73,3 +73,48 @@ Reading could not show that the new leeway binds all that the old did. So a copy
 and the kit's recorder reads every host.
 
 **Not done.** The other real-time cases, the audit and the record were read, and not played against a broken product.
+
+# The second check: own scopes become the default
+
+Another model, which wrote none of them, read the changes to existing tests in c6f3661c and from 5bc82b28 to the move to level 4, and the pacer's tests in 6fb63d44.
+
+## Looser without warrant
+
+| change | how it showed | now |
+| --- | --- | --- |
+| The timetable's test gave a passing fault 8 s, where the pacer's gave a burst 3 s. Three tests of queues that must slow nobody went too. | A capacity that doubles in 3.5 s passed all 11 tests, and so did one with no allowance for noise. | The old scenes are back, and fail those two. The burst ends after 2.3 s. Only a loss of 30%, which is a new scene, needs more: 4.1 s. |
+| CI plays seeds 1 to 300 at level 3, but 301 to 400 at level 4. | Of seeds 1 to 100 at level 4, 23 and 57 fail, on width. Neither had a case. | Both are open cases. The default level still has a third of the seeds. |
+| Two open cases and their known issues went, since they pass at level 4. | Both still fail at level 3, where a cluster may stay. | Each has an open twin at level 3. |
+| About 260 fault files name no level, so they move to level 4. Only the scopes' and the regressions are also played at 3. | By reading. | **Not restored.** They take over four minutes of one core. Level 3 keeps its 300 seeds. |
+
+## Looser by design
+
+A copy of the judge without the first two excuses played level 4's seeds from 1 until it was stopped, soon after 178. Each excuse decided one seed.
+
+| change | what it lets pass |
+| --- | --- |
+| Hosts get 3 s to hear of an era that follows ties (a830d3ae). | Three reads of 39 ms in seed 71. The judge ends the old era's excess when the *steerer* has the new one, which no host can know at once. But it binds no read for those 3 s, where keeping the old excess would do. |
+| A scope's wait is excused when `status` names a word, and not only when it counts down (a6ca645b, whose message doesn't say so). | 1,631 refused reads in seed 178, where a region's restarted voters wait for a silent one. The guarantees' first exception has that, and the cluster's judge always did. |
+| The hosts' vote waits 800 ms in the tests, not 400, and only the site's own hosts fill a sample (6a45d0ee). | A later first count. The fixtures are reset between scenes since votes now last, and three new tests hold that. |
+| At level 4, hosts beside a stray may be 300 µs wide, not 150, and the stray is wrong in the cluster's scope alone (49115961). | Level 3 keeps the old test whole. |
+| The pacer slowed hosts within 100 ms of a long queue (6fb63d44). | The timetable judges every two periods, and has no pace by then. |
+| The small audit may take 900 s, not 600. | Its story has four waits for an era. No limit on a read changed. |
+
+## As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| c6f3661c | Stricter. The hop that the limit gains reaches only hosts that were not bound before. |
+| `bridging-site-is-cut-off`, taken out in c2ec02a1 | It should have been an open case. But 9b5e4905 mended the cause and brought it back unchanged, and it passes at both levels. |
+| An agent's restart in `earlier_windows_are_lost` (eb8b793c) | The same seven answers. The old case assumed a bound on how far back a window reaches. Nothing in it now fails a first window that reaches too far; the stamp between the jumps holds the second. |
+| The upgrade's floor, from 1 to 0.1 µs (fb662d8c) | The old test was wrong: its floor was false. The floor is there only to be stored and carried. |
+| `TIE_IGNORES_DISKS` needs `ENDED_ERA_GOES_ON` beside it (d5d23eea) | The new rule covers the old. Each fault alone gives no error at those values, in 352,151 and 360,685 states, so the pair does show the tie's rule. |
+| `late-survivor` is cut off 3 s longer | Changed to catch its planted bug. The old timing passes too. |
+| `status_names_a_useless_word`; the judge's tests that name level 3 | The new branch demands 5 ms within 3 s. The terms that those tests check exist only at level 3. |
+| Open cases with new seeds, or that name level 3; planted commands that do | Changed to keep a defect showing. Five of the open seeds fail at level 4 too. |
+| Two planted bugs are caught by direct tests (e25e0496) | Their scenarios are still played, but no run shows harm from those bugs. |
+| Era numbers that fall, refusals beside narrow servers, needless waits of a scope, lost power in a cut | Stricter. No draw was dropped. |
+
+**Wrong guesses.** I expected the 8 s to hide a slower timetable, and the model's new pair of faults to be found by its second alone. Neither was so.
+
+**Not done.** Real-time cases, the audit and the planted bugs were read, and not run.
