@@ -615,6 +615,15 @@ TEST_F(HandingBackAfterAFreeze, TheCountWaitsForHostsThatHadBackedOff) {
   EXPECT_TRUE(holds_the_truth(800ms));
 }
 
+TEST_F(HandingBackAfterAFreeze, AndForThoseThatAskedWhileTheServerWasPaused) {
+  add_near(1, 4);
+  handbacks.on_pause(1s, kNow.ticks + 1s);
+  EXPECT_FALSE(take(1s + kLongestRetry));
+  add_near(5, 7);
+  add_hosts(7, 0ms, kEra, 40ms);
+  EXPECT_TRUE(holds_the_truth(1800ms));
+}
+
 TEST_F(HandingBackAfterAFreeze, SoundHostsThatMissOneCountStillDissent) {
   for (const uint32_t asking : {7, 4}) {
     add_near(1, asking);

@@ -40,7 +40,10 @@ The cost is 0.4 s more until servers that all rebooted have their time, in a lon
 
 Eight runs had passed, which was too few. A log of every count showed all 14 hosts in each, so timing was no longer the cause. Each reboot leaves spans 2 ms wider, and at the twelfth they are
 half as wide as the freeze. Then one frozen host touches the sound ones, and three don't. Those three were dropped before the dissent was counted, which left too few hosts for any,
-but after the site's median was taken, which they had decided. Now they are dropped first.
+but after the site's median was taken, which they had decided. Now they are dropped first, and 36 runs of 36 pass.
+
+The first case then failed once in 128 runs, on a machine with a load of 70. That run had no log. In the other 112, each of 10,000 counts had all 14 hosts, and the last came within 0.6 s.
+A pause of the servers just after the first votes would explain it, so the time by which a server's round is late no longer counts as waited. That cause is a guess.
 
 ## `recover` overlooked a host that got new frames
 

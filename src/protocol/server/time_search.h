@@ -25,6 +25,7 @@ class TimeSearch {
   void add(const Handback& handback, const TimeState& state, const Instant& now) {
     handbacks_.add(handback, now, began_, state.own_scopes);
   }
+  void on_pause(Duration length, LocalTime now) { handbacks_.on_pause(length, now); }
   // Once a round. `awaits_pin`: it is an anchor, and has yet to be pinned. False if the hosts show
   // that its own time is wrong.
   [[nodiscard]] bool count_votes(TimeState& state, const PerScope<Handbacks::Backing>& backing,
