@@ -74,18 +74,19 @@ and the kit's recorder reads every host.
 
 **Not done.** The other real-time cases, the audit and the record were read, and not played against a broken product.
 
-# The second check: own scopes become the default
+# The second check: own scopes
 
-Another model, which wrote none of them, read the changes to existing tests in c6f3661c and from 5bc82b28 to the move to level 4, and the pacer's tests in 6fb63d44.
+Another model, which wrote none of them, read the changes to existing tests in c6f3661c and since 5bc82b28, and the pacer's tests in 6fb63d44.
+It also read the proposal to found clusters at level 4, which has not been merged.
 
 ## Looser without warrant
 
 | change | how it showed | now |
 | --- | --- | --- |
 | The timetable's test gave a passing fault 8 s, where the pacer's gave a burst 3 s. Three tests of queues that must slow nobody went too. | A capacity that doubles in 3.5 s passed all 11 tests, and so did one with no allowance for noise. | The old scenes are back, and fail those two. The burst ends after 2.3 s. Only a loss of 30%, which is a new scene, needs more: 4.1 s. |
-| CI plays seeds 1 to 300 at level 3, but 301 to 400 at level 4. | Of seeds 1 to 100 at level 4, 23 and 57 fail, on width. Neither had a case. | Both are open cases. The default level still has a third of the seeds. |
-| Two open cases and their known issues went, since they pass at level 4. | Both still fail at level 3, where a cluster may stay. | Each has an open twin at level 3. |
-| About 260 fault files name no level, so they move to level 4. Only the scopes' and the regressions are also played at 3. | By reading. | **Not restored.** They take over four minutes of one core. Level 3 keeps its 300 seeds. |
+| CI plays seeds 1 to 300 at level 3, but 301 to 400 at level 4. | Of seeds 1 to 100 at level 4, 23 and 57 fail, on width. Neither had a case. | Both are open cases. Level 4 still has a third as many seeds. |
+| The proposal drops two open cases and their known issues, since they pass at level 4. | Both still fail at level 3, where a cluster may stay. | They stay open. The proposal must keep them, with `feature_level = 3`. |
+| About 260 fault files name no level, so the proposal moves them to level 4. Only the scopes' and the regressions are also played at 3. | By reading. | The proposal should play them at both. That takes over four more minutes of one core. |
 
 ## Looser by design
 
@@ -98,7 +99,7 @@ A copy of the judge without the first two excuses played level 4's seeds from 1 
 | The hosts' vote waits 800 ms in the tests, not 400, and only the site's own hosts fill a sample (6a45d0ee). | A later first count. The fixtures are reset between scenes since votes now last, and three new tests hold that. |
 | At level 4, hosts beside a stray may be 300 µs wide, not 150, and the stray is wrong in the cluster's scope alone (49115961). | Level 3 keeps the old test whole. |
 | The pacer slowed hosts within 100 ms of a long queue (6fb63d44). | The timetable judges every two periods, and has no pace by then. |
-| The small audit may take 900 s, not 600. | Its story has four waits for an era. No limit on a read changed. |
+| In the proposal, the small audit may take 900 s, not 600. | Its story has four waits for an era. No limit on a read changed. |
 
 ## As strict, or stricter
 
