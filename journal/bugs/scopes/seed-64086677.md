@@ -21,3 +21,10 @@ Slow anchors don't count, or every lag would raise it for good.
 bound for as long as the third site is away.
 
 Tests: both files in `tests/cases/simulated`. `linking-site-returns` is the run that still fails, with 0.89 ms where 0.32 is allowed. It fails at 3 seeds of 24.
+
+## A second cause in the same file
+
+With other packets, this seed later failed at 105 s, long after the site's return. One of site e's two anchors began to answer probes in 5 ms, as the route through the third site does.
+The other still took the link's 60 ms. A round doesn't wait for the last of a site's anchors, so that one lost its pins, and the site widened to 0.8 ms.
+
+**Rule: a site's second reply is waited for as long as its first has ever taken,** up to the 200 ms that cost the others nothing. We first blamed the new rule for slow sites, which doesn't act under 200 ms.
