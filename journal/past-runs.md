@@ -469,3 +469,28 @@ bulk](../docs/performance/waits.md) have their own page.
 | 16 ms | 0 | 2 s | 303 ms | 326 ms |
 | 16 ms | 5% | 2 ms | 300 ms | 350 ms |
 | 140 ms | 5% | 2 ms | 892 ms | 919 ms |
+
+| the doubtful window | 356 | 350 | 363 | 477 | 786 |
+| a scope's name | 428 | 457 | 477 | 787 | 631 |
+| an id to text | 30 | 99 | 98 | 158 | 252 |
+| an id from text | 83 | 118 | 175 | 261 | 292 |
+| an id to a UUID | 4 | 9 | 22 | 80 | 1,180 |
+| a timescale to text | 90 | 117 | 114 | 292 | in the reading |
+
+**The aim of 0.5 ms is missed.** A typical second's p99.9 is 0.45 to 0.51 ms, nearly all of it drift between rounds.
+The killed servers also answer hosts, so a kill brings more requests, and agents, servers and stamps already fill 27 to
+29 of the 32 cores.
+
+## From `docs/performance/stream.md`
+
+In nanoseconds, on one thread: the median of three runs. The aim is that a [writer](../docs/streams.md) adds at most 20 ns to an id.
+Go is at that limit, and **Python misses it**: in rounds that alternate with plain ids, they added 17 and 26.
+
+| | C | Rust | Java | Go | Python |
+| --- | --- | --- | --- | --- | --- |
+| a plain id | 29 | 29 | 47 | 73 | 212 |
+| `begin` and `end` | 39 | 38 | 57 | 94 | 212 |
+| the same in the worst run | 53 | 44 | 63 | 135 | 378 |
+| `watermark` | 33 | 34 | 66 | 390 | 74 |
+
+With 32 threads on one writer, C added 22 ns. With three, Go added 25.
