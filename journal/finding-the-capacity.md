@@ -38,4 +38,4 @@ what took a busy LAN's headline from 1.4 ms to 1.0. Before that, the first hosts
 - A restarted server knows nothing until it is congested. Its hosts go by the others' pace, but not if all but one have restarted.
 - Behind a limit that only drops, the estimate grows until 5% are lost, about every two minutes.
 - The count overshoots in a rush, so the first seconds after one are the widest.
-- None of this has run on separate machines.
+- [Separate machines](the-schedule-on-machines.md#two-faults-of-the-capacity) later showed two faults that the simulator could not.

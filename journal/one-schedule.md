@@ -32,7 +32,7 @@ first span and the rules for leaving a site all stayed, since tests show what ea
 
 ## Steady running
 
-`Schedule::steady_gap` is the whole rule. A host returns after a period, or early by its hop's excess over the mark. Only real machines can say whether that beats the aim.
+`Schedule::steady_gap` is the whole rule. A host returns after a period, or early by its hop's excess over the mark. [Real machines](the-schedule-on-machines.md) later kept that rule, and changed its limits.
 
 | option | outcome |
 | --- | --- |

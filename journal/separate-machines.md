@@ -69,7 +69,7 @@ new would tell, and was not made.
 ## 100,000 hosts again
 
 The headline was 5.96 ms, from 8.98 at the same poll. We expected the servers' tunnels to decide it again. Instead it followed
-the CPU time that the *hosts'* machines lost: [the figures](../docs/performance/machines.md#what-sets-the-width). That run
+the CPU time that the *hosts'* machines lost. That run
 came before the changes above, which we found only by repeating the smaller test afterwards. It should have come first.
 
 ## Paced hosts, measured again
@@ -93,3 +93,40 @@ their machines from half busy to three quarters, narrowed nothing, and gave wait
 At 100,000 hosts the start fell from 250 ms to 6.4. Two things changed at once: the agent's [warm-up](the-aim.md), and a packet sent through each tunnel beforehand, since a
 tunnel that has been idle can hold its first packets for seconds. The headline hardly moved, to 5.49. A fifth of the size at the same load on each server had predicted 3.9, and lost no site. Before the loss the
 large run had 4.8: with 88 machines in a site, some are always starved.
+
+## The figures that 0.4.0 published
+
+48 servers in four sites, one of them 5 to 6 ms from the others. *Start* is the widest read before all hosts could read. *Limit* is the geography, 1.25 ms,
+plus the widest hop that `bench/machines/probe.py` found during the run.
+
+### 20,000 hosts on 128 machines
+
+3 million stamps a second for 34 s, while the steerer is killed and the next one frozen. In the order run:
+
+| commit | requests a second of a host | median | headline | limit | max | start | commit wait: median | p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 05127bf | 9.9 | 1.88 | **2.74** | 2.42 | 2.89 | 3.16 | 4.10 | 6.8 |
+| 55b98ad | 7.6 | 2.01 | 3.88 | 2.50 | 4.24 | | 4.26 | 5.9 |
+| 05127bf | 9.9 | 1.88 | **2.84** | 2.47 | 3.17 | 3.40 | 4.09 | 7.4 |
+| 55b98ad | 7.9 | 2.04 | 3.65 | 2.60 | 4.35 | | 4.34 | 6.5 |
+| 05127bf | 10.0 | 1.90 | **3.34** | 2.50 | 3.55 | 4.56 | 4.15 | 7.9 |
+| 55b98ad | 7.3 | 2.06 | 4.55 | 3.12 | 4.66 | | 4.38 | 7.2 |
+
+The headline is 0.74 of release 0.2.0's. **The aim of 0.6 is missed;** it would be 2.4 ms, which is the limit itself.
+The p99 of commit wait is about 0.9 ms longer, since 250 agents share two vCPUs with their tunnel and ask a third more often.
+
+One slow machine is 5% of a site, so it can set the headline alone. On other machines, of which two lost 13 and 19% of their time to the
+hypervisor, 92f16eb and 55b98ad both had 3.88. The two sites without such a machine had 2.4 and 2.5, against 3.2 and 3.1.
+
+### 100,000 hosts on 400 machines
+
+15 million stamps a second for 60 s. The steerer is killed, frozen and cut off, and then all servers of one site are killed. That site's
+hosts still count. All hosts start in the same second, after their machines' tunnels have been opened. There was one run, and no false takeover.
+
+| commit | requests a second of a host | median | headline: before the site is lost | in all | limit | max | start | commit wait: median | p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 05127bf | 4.8 | 2.33 | 4.8 | **5.49** | 2.81 | 6.92 | 6.37 | 4.96 | 8.1 |
+
+**The aims are missed:** a headline of 4 ms, and no read past 5. Servers here queue from about 10,000 requests a second, so they slow their hosts, and
+drift between answers is most of the excess. After the loss, 36 servers carry the load of 48, and a quarter of the hosts ask across sites. The widest machine lost 42% of its
+time to the hypervisor; the probe ran on only one machine in four. So give such a cluster more servers.
