@@ -12,15 +12,16 @@ none](two-sources-or-none.md) and [what broke as it grew](bottlenecks-in-order.m
 
 | subject | entries |
 | --- | --- |
-| steering | [sharing the distance](anchor-per-site.md), [pins that hold](holds.md), [narrowing after a gap](credit-for-a-gap.md), [frames and slow disks](saved-horizon.md), [trying to break the argument](reviewing-the-argument.md), [widths that stayed](widths-that-stay.md), [a smaller policy](a-smaller-policy.md), [a slow server pays](a-slow-server-pays.md), [anchors by load](anchors-by-load.md), [while a site is away](time-while-a-site-is-away.md), [a steerer for each scope](own-scopes-on-paper.md), [who pays for a fault](whoever-has-the-fault-pays.md), [first pins and a lost reply](first-pins-and-a-lost-reply.md) |
-| own scopes | [in code](own-scopes-in-code.md), [in the register](scopes-in-the-register.md), [their eras, up to the host](eras-to-the-host.md), [an operator's words](words-for-one-scope.md), [what they cost](own-scopes-costs.md) |
+| steering | [sharing the distance](anchor-per-site.md), [pins that hold](holds.md), [narrowing after a gap](credit-for-a-gap.md), [frames and slow disks](saved-horizon.md), [trying to break the argument](reviewing-the-argument.md), [widths that stayed](widths-that-stay.md), [a smaller policy](a-smaller-policy.md), [a slow server pays](a-slow-server-pays.md), [anchors by load](anchors-by-load.md), [while a site is away](time-while-a-site-is-away.md), [a steerer for each scope](own-scopes-on-paper.md), [who pays for a fault](whoever-has-the-fault-pays.md), [first pins and a lost reply](first-pins-and-a-lost-reply.md), [the steerer's links](the-steerers-links.md), [room for an absent site](room-for-an-absent-site.md) |
+| own scopes | [in code](own-scopes-in-code.md), [in the register](scopes-in-the-register.md), [their eras, up to the host](eras-to-the-host.md), [an operator's words](words-for-one-scope.md), [what they cost](own-scopes-costs.md), [what their disks can't show](what-a-scopes-disks-cannot-show.md), [an independent check](own-scopes-checked.md), [the old tests](old-tests-at-level-four.md) |
+| a site's width | [where it stands](a-sites-width.md), [trails](trails.md), [follow-ups](follow-ups.md), [a brisk scope](a-brisk-scope.md), [an independent check](checking-trails-and-brisk-scopes.md) |
 | networks | [smaller datagrams](smaller-datagrams.md), [several source ports](several-source-ports.md), [NATs and name servers](sparing-nats-and-name-servers.md) |
 | sources of time | [two or none](two-sources-or-none.md), [modelling them](modelling-time-sources.md), [declaring a site](declaring-a-site.md) |
 | election | [one takeover](one-takeover.md), [epochs reserved ahead](epochs-reserved-ahead.md), [seats and incarnations](seats-and-incarnations.md), [servers that move](moving-servers.md), [the field's words](the-fields-words.md) |
 | recovery | [trusting hosts](trusting-hosts.md), [the wait for an era](the-wait-for-an-era.md), [an operator's word](an-operators-word.md), [strays](strays.md), [a step or a freeze](a-step-or-a-freeze.md), [witnesses of a freeze](witnesses-of-a-freeze.md), [naming an outage](naming-an-outage.md), [who can say that nobody steered](who-can-say-that-nobody-steered.md), [a word after frames resume](a-word-after-frames-resume.md), [eras keep the date](eras-keep-the-date.md), [a sample of every site](a-sample-of-every-site.md), [hosts bear out a step](hosts-bear-out-a-step.md), [trying to break it](breaking-the-recovery.md) |
-| hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [choosing a site](choosing-a-site.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md), [the aim](the-aim.md), [one ballot](one-ballot.md), [a list of doubtful windows](a-list-of-doubtful-windows.md), [trying to break those](breaking-the-hosts-fixes.md), [one schedule](one-schedule.md), [finding a server's capacity](finding-the-capacity.md), [tickets](tickets.md) |
-| clocks | [the witness](witness-clock.md), [packet stamps](packet-stamps.md), [transmit stamps](transmit-stamps.md), [evidence at the reader](evidence-at-the-reader.md) |
-| reads | [the read path](read-path.md), [delayed time](delayed-time.md), [ids](ids.md), [one queue for waits](one-queue-for-waits.md), [the light cone](the-light-cone.md) |
+| hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [choosing a site](choosing-a-site.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md), [the aim](the-aim.md), [one ballot](one-ballot.md), [a list of doubtful windows](a-list-of-doubtful-windows.md), [trying to break those](breaking-the-hosts-fixes.md), [one schedule](one-schedule.md), [finding a server's capacity](finding-the-capacity.md), [tickets](tickets.md), [the schedule on machines](the-schedule-on-machines.md) |
+| clocks | [the witness](witness-clock.md), [packet stamps](packet-stamps.md), [transmit stamps](transmit-stamps.md), [evidence at the reader](evidence-at-the-reader.md), [measuring oscillators](measuring-oscillators.md) |
+| reads | [the read path](read-path.md), [delayed time](delayed-time.md), [ids](ids.md), [one queue for waits](one-queue-for-waits.md), [the light cone](the-light-cone.md), [floors along the arc](floors-along-the-arc.md), [estimating commit waits](estimating-commit-waits.md) |
 | UTC | [an interval for it](utc.md), [clocks behind chronyd](clocks-behind-chronyd.md), [evidence of UTC](evidence-of-utc.md) |
 | the server process | [threads](server-threads.md), [control port queues](control-port-lanes.md), [reply batching](reply-batching.md), [AF_XDP](af-xdp.md), [leased replies](leased-replies.md), [nothing on the side](nothing-on-the-side.md), [files and interfaces that fail](files-and-interfaces-that-fail.md), [one table of resets](one-table-of-resets.md) |
 | formats | [formats that grow](formats-that-grow.md), [frames in fragments](frames-in-fragments.md), [growing the page](growing-the-page.md), [one release beside this one](one-release-beside-this-one.md) |
@@ -30,6 +31,6 @@ none](two-sources-or-none.md) and [what broke as it grew](bottlenecks-in-order.m
 | simulation | [the oracle](the-oracle.md), [what the swarm found](what-the-swarm-found.md), [leeway](leeway.md), [a plain judge](a-plain-judge.md), [the old excuses](the-old-excuses.md), [recorded delays](recorded-delays.md), [drawing accidents](drawing-accidents.md), [planted bugs](planted-bugs.md), [a judge that counts every host](a-judge-that-counts-every-host.md), [half-broken networks](partial-faults.md), [the swarm under that judge](the-swarm-under-the-new-judge.md), [checking changed tests](checking-the-changed-tests.md) |
 | real processes | [faults without root](faults-without-root.md), [20,000 processes](twenty-thousand-processes.md), [a million hosts](a-million-hosts.md), [the lab's own delays](the-labs-own-delays.md), [separate machines](separate-machines.md), [what the large swarms found](what-the-large-swarms-found.md), [the audit](an-independent-audit.md), [CI on two cores](ci-on-two-cores.md), [CI by ctest](ci-scheduled-by-ctest.md) |
 | what can't be fixed | [exposures that stay](exposures-that-stay.md), [what no server can tell](what-no-server-can-tell.md), [what clients can't tell](what-clients-cannot-tell.md) |
-| the code | [the tree](the-tree.md), [where the manual contradicted itself](where-the-manual-contradicted-itself.md), [what the fixes of 0.4.0 cost](what-the-fixes-cost.md), [its last check](the-last-check.md), [leads that nobody has followed](unfollowed-leads.md) |
-| baselines | [the first working version](first-working.md), [other clocks](other-clocks.md), [a second look at them](peers-again.md) |
+| the code | [the tree](the-tree.md), [where the manual contradicted itself](where-the-manual-contradicted-itself.md), [what the fixes of 0.4.0 cost](what-the-fixes-cost.md), [its last check](the-last-check.md), [leads that nobody has followed](unfollowed-leads.md), [internals in detail](internals-in-detail.md) |
+| baselines | [the first working version](first-working.md), [other clocks](other-clocks.md), [a second look at them](peers-again.md), [past runs](past-runs.md) |
 | replaced by three anchors | [outvoting a server](outvoting-a-server.md), [slip](slip.md), [narrowing one site](narrowing-one-site.md) and [its patch](narrowing-one-site.anchor-twice.patch) |

@@ -58,3 +58,8 @@ In the simulator, at seeds 1 to 3, with `recover --site NAME --no-host-survived`
 | --- | --- | --- |
 | 50 s | 37 to 38 ms | 0.48 to 0.50 ms |
 | two minutes, on another continent | 216 ms | 0.56 to 0.64 ms |
+
+## Why it is not the default yet
+
+It was to become that only after 30,000 fresh seeds and the six-hour cut at three seeds. 5,500 seeds have run, and that cut not on this code. [The patch](old-tests-at-level-four.default.patch) has the rest, without the manual.
+It should keep the two open cases that it drops, at level 3, where they still fail.

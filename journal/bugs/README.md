@@ -408,6 +408,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Spans widened for good after `recover`](recover/spans-widen-for-good-after-recover.md)
 - [`status` named `--down-for` where it did nothing](recover/status-names-a-useless-word.md)
 - [`recover --trust-hosts` said that two sound hosts disagree](recover/trust-hosts-calls-sound-hosts-apart.md)
+- [`--trust-hosts` took the time of hosts that were off](recover/trust-hosts-counts-hosts-that-are-off.md)
 - [`--trust-hosts` took two hosts that were 300 ms apart](recover/trust-hosts-takes-two-that-disagree.md)
 - [`recover` with a word waited for a whole campaign](recover/word-outlasts-recovers-timeout.md)
 - [`recover --down-for` told of a width that it had just ended](recover/word-reports-width-it-has-ended.md)
@@ -427,7 +428,9 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 - [A congested link to other sites cost a site its own scope](scopes/congested-wan-costs-a-site-its-scope.md)
 - [One anchor's lost route cost a site of two its own scope](scopes/cut-off-anchor-costs-a-site-its-scope.md)
+- [No word could narrow a site with an even number of servers](scopes/even-site-takes-no-word.md)
 - [Hosts took up to 38 s to join a new region](scopes/host-site-slow-to-join-region.md)
+- [A brisk scope's new era began below its last](scopes/lead-of-a-brisk-scope.md)
 - [Hosts never found their region among more than eight sites](scopes/region-beyond-eight-sites-never-found.md)
 - [At level 4, a scope began anew without allowing for its past](scopes/scopes-that-lose-their-past.md)
 - [A past lie kept a sound anchor from its pins](scopes/seed-64017589.md)
@@ -570,5 +573,6 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A restart after a wall step hid a window](windows/restart-after-wall-step-no-window.md)
 - [A restart hid a freeze that showed only in the site's scope](windows/restart-hides-site-scope-window.md)
 - [A restart left a doubtful window open for good](windows/restart-leaves-window-open.md)
+- [`order` proved a false order in a site whose time was far from the cluster's](windows/site-far-from-cluster-time.md)
 - [A reply with no time hid a window](windows/timeless-reply-hides-window.md)
 - [An uneven jump had a window that began too late](windows/uneven-jump-has-late-window.md)
