@@ -44,3 +44,8 @@ They are not within 10%: for Harrowgate with coordinates, the guess is 4.1 ms in
 At full size the median wait there was 0.475 to 0.502 ms in three runs, against an aim of 0.6. The headline was 4.03, 3.95 and 3.93 ms against an aim of 4.0, so one run missed.
 Release 0.4.0, in turn with it, had 4.01, 3.90 and 3.90. Chicago's geography is 3.74 ms, which leaves 0.26 for a takeover and a busy machine.
 Why this commit, at feature level 4, is 0.02 to 0.05 ms wider in its worst second was not looked into.
+
+## A miss that was the hosts' fault
+
+`init` later said 2.13 ms of a site with only hosts, where the simulator gave 2.42. A host leaves a site only for one that is an eighth narrower, and so kept whichever had answered first.
+Before its first read it now takes any offer that is narrower.

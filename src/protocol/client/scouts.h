@@ -10,8 +10,9 @@
 namespace sc {
 
 // Widths vary by this much with the age of a server's own last poll.
+inline constexpr Duration kWidthNoise = 50us;
 inline bool clearly_narrower(Duration width, Duration than) {
-  return width + 50us < than - than / 8;
+  return width + kWidthNoise < than - than / 8;
 }
 
 struct Contact {
