@@ -1,6 +1,7 @@
 """What CI checks. Checks of one size start in the order given here, so long ones come first."""
 
 import os
+import re
 import subprocess
 import sys
 from collections.abc import Callable
@@ -85,7 +86,9 @@ def sanitized(stage: str, parts: list[str] | None = None) -> list[Check]:
         options = f"log_path='{reports_of(check.name)}':print_stacktrace=1"
         check.timeout_s *= 2  # the longest simulations take ten minutes under ASan
         check.command[:0] = ["env", *(f"{tool}SAN_OPTIONS={options}" for tool in ("A", "UB", "T"))]
-    return checks
+    # Swarms and long cuts take minutes, so they start first.
+    slow = re.compile("Swarm|Passes/.*(cut|split)")
+    return sorted(checks, key=lambda check: not slow.search(check.name))
 
 
 def cases() -> list[Check]:

@@ -71,7 +71,7 @@ TEST(Inheritance, AWindowWithNoEndIsTakenOverWithItsJump) {
 
 TEST(Inheritance, ASiteWithItsOwnSteererKeepsItsEraAndItsWindowWithoutClusterTime) {
   const ClusterTime never{kLargestDuration};
-  const HostMemory memory{.own_scopes = true, .home_servers = 77};
+  const HostMemory memory{.own_scopes = true, .home_servers = {77, 78}};
   AgentNotes notes{.cluster = kCluster};
   notes.report.doubt_in(Scope::site) = {ClusterTime{6s}, never, 1s};
   DelayedSlot slot = DelayedSlot::of({Baseline{3}, kEra, kEstimate}, {});
