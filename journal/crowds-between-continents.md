@@ -67,3 +67,5 @@ As hosts saw it, one of its eight servers became an anchor and ceased to be one 
 
 **A scope that is founded under a crowd can start wide.** In one large run a region began at 243 ms, and narrowed by 0.2 ms a second. In a slice of 63,000 hosts, Asia began at 68 ms
 and the rest at 32 to 40, with or without the rules. We take it that the first frames are made while servers' packets queue behind the hosts'. That is not traced.
+
+The rules showed no clear gain in the large slice, so they are only [a patch](crowds-between-continents.patch).

@@ -94,6 +94,7 @@ class Finder {
   bool home_is_better() const;
   bool seeks_frames() const;
   bool may_leave_for(const HostReply& reply) const;
+  bool is_worth_a_move(Duration width) const;
   void choose_pool();
   bool is_stranded_cold() const;
   size_t scouts_per_round() const;
