@@ -30,7 +30,7 @@ Five servers and 200 hosts, on six cores. The site's steerer is killed, and then
 ## Why the aim is missed
 
 - Trails gain a third of what we had derived, since the scenario's oscillators are at both ends of their bound.
-- At full size the hop stayed at 10.4. We take it that three anchors with 50,000 requests a second are too busy to offer follow-ups, but did not read their counter.
+- At full size the hop stayed at 10.4. Three anchors with 50,000 requests a second [count themselves too busy](follow-ups.md#at-full-size) to offer follow-ups. With them it is 46 and 78.
 - A calm second is at 70, and the pause of the steerer adds 13. Half of the 70 is drift at the end of a poll, where no history helps.
 - In the simulated seed that reached 107, the worst second was that of the anchor's death, and the anchor was replaced after 0.37 s. The real runs at 110 and 114 are not traced.
 

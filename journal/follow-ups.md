@@ -19,3 +19,20 @@ agent's nap makes usual. So no vote is ever taken back.
 
 Follow-ups are not in the load that sets the pace, since they stop first. A packet limit shows only once it is passed, so each try that soon ends in a pace
 puts off the next four times as long. Only a unit test has tried that. The simulator has no follow-ups.
+
+## At full size
+
+In `one-site.toml` the three anchors send no follow-ups at all. A trace of each reply thread's load showed why: at 17,000 requests a second it is busy
+0.21 to 0.23 of the time, and `SpareRoom` begins only under 0.2. Forced on, they followed 98% or more of the replies outside the storm, and added 0.14 to 0.15.
+The busiest tenth of a second then reached 0.57, which is over the 0.5 at which they stop. So we raised both limits.
+
+Level 4, in the site's scope, in turn at bdf088af, with seeds 1, 2 and 3. No read was out of order.
+
+| begin under, stop over | median, µs | headline, µs | hop, µs | servers' CPU, s |
+| --- | --- | --- | --- | --- |
+| 0.2, 0.5 | 48, 48, 47 | 88, 83, 84 | 10.8, 10.4, 10.5 | 62, 55, 56 |
+| [0.35, 0.65](follow-ups.higher-loads.patch) | 46, 46, 44 | 84, 77, 78 | 7.6, 7.6, 7.6 | 71, 74, 71 |
+| always on: seed 1, at 1480d5d5 on another guest | 46 | 84 | 7.8 | 75 |
+
+That gains 2 to 3 µs of the median and 4 to 6 of the headline, for a quarter more CPU. We had expected 4 to 5 of the median, and the aim of 40 and 75 is still missed.
+It is not merged. A limit of 0.65 is close to the 0.7 that pacing aims at, no case of overload has run with it, and the unit test of `SpareRoom` demands none at a load of 0.3.

@@ -115,3 +115,31 @@ Full runs of seeds 11 to 13, in turn, each commit with its own lab. [The docs](.
 
 Harrowgate-lan met its 4.7 in two runs of three. Its relay's p99 was 0.2 ms in those and 12 ms in the third, against 23 to 46 at 6c8b45a, so the gain may be the lab's or the host's.
 Not all is better: its typical second rose from 4.47 ms in 55b98ad's quiet runs to 4.6, and its servers took 6.2 cores in place of 4.4. A million hosts gained nothing.
+
+## Harrowgate's longest waits, against 0.4.0
+
+At e3b5823f the commit wait's p99.9 was 8.7 to 10.9 ms, against 8.3 to 8.4 for 2d9f6db, and we took it for a regression. More runs show the same tail in both.
+These are in turn, at full size, on two guests. "Queued" is how long the five stamping threads together waited for a core, from their `schedstat`.
+"Stolen" is what the hypervisor withheld in the 72 s of a run. No read was out of order.
+
+| guest | commit | seed | p99.9, ms | queued, s | stolen, s | headline, ms | agents' CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| quiet | 2d9f6db | 1 | 8.32 | 1.9 | 0.9 | 4.211 | 733 |
+| | | 2 | 8.34 | 1.6 | 2.4 | 4.243 | 732 |
+| | | 3 | 11.60 | 5.7 | 1.0 | 4.194 | 729 |
+| | bdf088af | 1 | 10.22 | 5.9 | 0.8 | 4.186 | 781 |
+| | | 2 | 11.21 | 7.9 | 1.6 | 4.243 | 778 |
+| | | 3 | 8.72 | 3.8 | 0.7 | 4.194 | 772 |
+| noisy | 2d9f6db | 1 | 8.36 | 1.0 | 7 | 4.227 | 748 |
+| | | 2 | 11.93 | 4.0 | 42 | 4.243 | 784 |
+| | | 3 | 11.27 | 3.4 | 43 | 4.227 | 807 |
+| | 1480d5d5, traced | 1 | 13.57 | 3.2 | 22 | **4.260** | 820 |
+| | | 2 | 8.45 | 2.9 | 11 | **4.276** | 802 |
+| | | 3 | 10.26 | 1.7 | 79 | **4.293** | 875 |
+
+- The p99 was 8.24 to 8.34 in all twelve. On the quiet guest the p99.9 follows the time queued, whichever the commit.
+- The stampers are 88 to 98% busy, and are free to move among their five cores. In the traced runs they lost 3 to 4 s in turns of over 1.5 ms, and 0.1 s by waking late.
+  Our guess is that two at times share a core. `Stampers::start` gives each its own only when most stamps wait. Doing so always is the next trial, and would settle it.
+- Still, five of six new runs are over 8.5 ms, against three of six old ones. These runs are too few to rule out a small difference.
+- Agents take 6% more CPU than in 0.4.0, for 2 to 4% more requests. On the noisy guest the new code missed the headline's limit of 4.25 three times, and the old never.
+  We did not trace those misses, and don't know whether that CPU is their cause.
