@@ -36,3 +36,7 @@ Level 4, in the site's scope, in turn at bdf088af, with seeds 1, 2 and 3. No rea
 
 That gains 2 to 3 µs of the median and 4 to 6 of the headline, for a quarter more CPU. We had expected 4 to 5 of the median, and the aim of 40 and 75 is still missed.
 It is not merged. A limit of 0.65 is close to the 0.7 that pacing aims at, no case of overload has run with it, and the unit test of `SpareRoom` demands none at a load of 0.3.
+
+## They nearly timed out a case
+
+`flood_onset` copies a request of 352 bytes from the wire, and idle hosts now rarely send one. It took 362 s of its 400, where it had taken 85. It now loads the servers for a second first, and then copies one as before.

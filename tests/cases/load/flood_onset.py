@@ -38,18 +38,17 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
     def calm():
         return until(lambda: max(n.width(h) for h in hosts) < 0.5, 20, "the hosts are not narrow")
 
-    calm()
-    tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
-    tap.bind(("lo", 0))
-    while not (
-        (p := tap.recv(2048))[9] == 17
-        and p[29:30] == b"\1"
-        and len(p) == 28 + 352
-        and p[28 + 319] == 0
-    ):
-        pass
-    tap.close()
-    (n.D / "request").write_bytes(p[28:])
+    def copy_a_request(*sizes):
+        with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800)) as tap:
+            tap.bind(("lo", 0))
+            while not (
+                (p := tap.recv(2048))[9] == 17
+                and p[29:30] == b"\1"
+                and len(p) - 28 in sizes
+                and p[28 + 319] == 0
+            ):
+                pass
+        (n.D / "request").write_bytes(p[28:])
 
     def storm(seconds, rate):
         return [
@@ -98,6 +97,11 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
             for k in ("requests", "replies")
         ]
 
+    # Hosts of idle servers send longer requests, with room for a follow-up. A storm ends that.
+    calm()
+    copy_a_request(352, 464)
+    sent(storm(1, 400_000))
+    copy_a_request(352)
     before = replies()
     sent(storm(2, 400_000))
     sleep(0.5)
