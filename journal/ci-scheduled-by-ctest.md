@@ -82,3 +82,6 @@ under ASan with eight cores, failed on widths. On a quiet machine the case was r
 
 Own scopes brought simulated cuts of ten minutes and more, and ASan's tests came to 14,000 CPU s, of which the longest has 676. On `lopsided`, ASan takes 12.9 CPU s against the
 release build's 1.6, and its profile is flat. No stacks for allocations gives 12.3 s, and a quarantine of 16 MB 11.8. Not looking for uses after a return gives 8.5, but drops a check. None was taken.
+
+With brisk scopes the longest passed its 900 s on a busy machine. So sanitized tests now get twice that, and the long ones start first. A planted bug that a second rule has come to hide
+is costly too: its search of 300 seeds held up one run for 23 minutes. Two such bugs now switch off both rules.
