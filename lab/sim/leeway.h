@@ -2,7 +2,7 @@
 
 // Says which reads the rule of judge/reach.h binds, and what its exceptions allow them, by whom the
 // faults hit and what `status` says. It knows nothing of how the product works.
-// docs/internals/simulator.md gives the exceptions.
+// docs/guarantees.md#when-spans-are-narrow lists the exceptions.
 
 #include <deque>
 #include <map>

@@ -1,6 +1,7 @@
 #pragma once
 
-// How far UTC is from cluster time. docs/utc.md has the argument.
+// How far UTC is from cluster time. docs/utc.md says what is guaranteed, and
+// journal/internals-in-detail.md#from-docsutcmd has the argument.
 
 #include <optional>
 
