@@ -226,7 +226,11 @@ class Nodes:
     def step(self) -> None:
         """Starts the pods that have been scheduled, and ends those that are being deleted."""
         started = []
-        for manifest in get("pods", "-A")["items"]:
+        manifests = get("pods", "-A")["items"]
+        # A finished pod is deleted with no grace period, so it is never seen on its way out.
+        for uid in self.pods.keys() - {manifest["metadata"]["uid"] for manifest in manifests}:
+            self.pods.pop(uid).stop()
+        for manifest in manifests:
             facts = manifest["metadata"]
             if "deletionTimestamp" in facts:
                 if pod := self.pods.get(facts["uid"]):
