@@ -524,3 +524,8 @@ At feature level 4, a site or region whose pins are under 60 µs is steered fast
 
 Hosts need only two of a site's anchors, so the distance is shared among each site's quickest. Every other anchor is
 fitted around those, and pays for its own slower links.
+
+## From `docs/comparison.md`
+
+With 5 servers and 20 clients on loopback, which sync every 4 s, the worst second's p99.9 half-width after that crash was
+5.75 to 5.95 ms, and the takeover took 11 s. Spanclock 0.2.0 had 1.23 ms and 0.25 s.
