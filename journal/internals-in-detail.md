@@ -18,6 +18,9 @@ change of it. They are kept as a record of that release's design, and are not up
 | a host's wild clocks | `doubt_is_reported`, `creep_is_reported`, `no_false_doubt`, `wild_host_heals` |
 | recovery | `stays_up`, `false_word_is_refused`, `strays_wait`, `last_recovery_wins` |
 
+Other folders of `tests/` check the other promises: `reader` (the queue), `postgres`, `xdp`, `upgrade`, `utc` (leap seconds), `sync` and `fuzz` (authentication),
+`fleet` and `monitor` (health), `bindings` and `ledger`.
+
 ## From `docs/internals/formats.md`
 
 requests, and no reply to a host is larger than its request, even with its follow-up. A scope that is not in the cluster's era has its own
@@ -99,6 +102,12 @@ that the two sites don't share may widen. While all of its servers are silent, i
 | Its servers lack a scope. | It prefers those that give the most scopes. It takes wider ones from another site, and goes on asking its own for the rest. |
 | A new era begins. | It drops the spans of that steerer's scopes, and never goes back. If they could still be read, it reports a doubtful window. |
 | The agent restarts. | It keeps the page's spans, those set aside, its doubtful windows, and what it knows of strays and of a disproved floor. To make it forget, delete the page while it is stopped. |
+
+- A synced host whose requests go unanswered sends at most three a period, against its usual two, unless a server wants its time.
+- A paced host pays for every request by waiting. It may average three a pace, and more while a longer pace could still make up for them.
+
+- The widest hosts ask early. A host's **hop** is the part of its half-width that the servers' pins don't account for. It asks early once that passes
+  the **mark**, a running quantile of its site's hops. A takeover changes no hop, so it causes no requests.
 
 ## From `docs/internals/membership.md`
 
@@ -193,6 +202,9 @@ The report's `costs` have `server_cpu_s`, `agent_cpu_s`, `stamper_cpu_s`, `lab_c
 `wan_control_packets_per_s`, `wan_host_packets_per_s`, `wan_dropped_packets`, `host_hop_us`, `storm_requests` and
 `storm_replies`. `relay_excess_median_us` and `relay_excess_p99_us` say how late the relay was. Large values mean
 that the machine was too busy to judge widths, but a safety violation is never the machine's doing.
+
+Delays, losses and cuts come from a relay in the lab. A site whose delay and jitter add up to under 0.1 ms uses loopback directly, with socket filters for loss.
+Faults of disks come from a preloaded library that delays or fails `fsync`.
 
 ## From `docs/internals/simulator.md`
 
