@@ -109,6 +109,21 @@ that the two sites don't share may widen. While all of its servers are silent, i
 - The widest hosts ask early. A host's **hop** is the part of its half-width that the servers' pins don't account for. It asks early once that passes
   the **mark**, a running quantile of its site's hops. A takeover changes no hop, so it causes no requests.
 
+### Whom it asks
+
+A directory lists anchors first, in an order of the host's own, so hosts spread evenly. The first three take turns. A host passes over a server that is silent,
+lacks a scope, or is much wider or further than the rest. It keeps probing those, so a server that is back wins its hosts back.
+
+After three rounds in which its site gives no time, no frames or a span far wider than the geography, it tries other sites. It prefers one with
+fresh frames, then one of its region, then the narrowest, and returns once its own is better. Meanwhile the scopes that the two sites don't share may widen.
+
+`src/protocol/client/ballot.h` and `trust.h` have these rules.
+
+The roster alone says how many votes an edge needs, whoever answers.
+
+A server has one vote, which its next reply replaces. All votes go at a new era, a saved change, a change of scopes, a disproved floor or a
+break of the counter. Otherwise a vote lasts for an agent's round, or a whole remote read.
+
 ## From `docs/internals/membership.md`
 
 Where a link is cut, the steerer reaches a member through one other server. If that leaves anchors out for 2 s, it hands over to an anchor that would reach more. Time measurements are never relayed.
@@ -183,6 +198,9 @@ or else the larger, reports the split, and changes neither. One that hears only 
 
 A register names each change by its count and its **branch**: the last recovery before it. Messages carry the last three
 branches, and the digest of up to 1,000 before them, which a server fetches before it acts on the message.
+
+Where a link is cut, the steerer reaches a member through one other server, or hands over to an anchor that would reach more. Time measurements are never relayed.
+A frame that would take the steerer more than 256 datagrams goes to eight followers, which pass it on.
 
 ## From `docs/internals/lab.md`
 
@@ -489,6 +507,9 @@ The program has only slewed clocks, so a lease's age adds a quarter of itself to
 A server that is slowing its hosts down renews after 200 µs instead, which costs 30 µs and raises its capacity.
 `spanclock_server_kernel_replies_total` counts these replies. Threads still answer requests for a list of servers, and
 all requests while the server wants its hosts' time or its wall clock was just stepped.
+
+A small program in the kernel stamps each UDP datagram for the hosts' port and `listen`, and hands it to the server. A wildcard stands
+for the addresses that the interface has at the start. The server's sockets answer all other requests, such as fragments and those on other interfaces.
 
 ## From `docs/deployment.md`
 
