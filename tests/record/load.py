@@ -5,7 +5,8 @@ every fault up for so many seconds. MORE=1 adds new eras, floods, failing disks,
 racing changes of members; UTC=1 references and reads of UTC; OLD=FOLDER upgrades from the release
 whose programs are there. CORE=1 adds hosts whose clocks all jump, frozen sites, floods past
 capacity, power cuts during saves, partitions during `recover` and changes of floors; LEAP=30 a leap
-second, so many seconds in."""
+second, so many seconds in. PATHS=1 adds small MTUs, dead parallel paths, scattered one-way cuts,
+flapping links and replays."""
 import collections
 import itertools
 import os
@@ -186,7 +187,7 @@ with Rig(
 
     def wire():
         with guard:
-            dead = {p for c in cuts.values() for p in c}
+            dead = {p for c in list(cuts.values()) for p in c}
             for a in w.all:
                 for b in w.all:
                     w.L[w.at(a, b) + 2] = 1000 if (a, b) in dead else 0
@@ -349,6 +350,51 @@ with Rig(
 
         put(v)
         return lambda: put(0)
+
+    def p_mtu():  # 1,000 bytes must cost nothing, and less may cost only width
+        ns, size = R.choice([[pick()], w.insite(R.choice(sites)), w.all]), 1000
+        if R.random() < 0.5:
+            size = R.choice([200, 300, 576, 800])
+            tags.add("weather")
+        w.note("fault", do="mtu", nodes=ns, size=size, others="some")
+        w.link(ns, w.all, 4, size, both=R.random() < 0.7)
+        return lambda: w.link(ns, w.all, 4, 0)
+
+    def p_dead_paths():  # servers must avoid one path in four between sites, if they have no floor
+        x = w.site[pick()]
+        side, others, one_in = site_servers(x), [n for n in M() if w.site[n] != x], 4
+        if floors or not side or not others or R.random() < 0.4:
+            side, others, one_in = w.insite(x), list(w.num), R.choice([2, 4])
+            tags.add("weather")
+        w.note("fault", do="dead_paths", nodes=side, others=others, one_in=one_in)
+        return w.drop_flows(side, others, one_in, R.getrandbits(31))
+
+    def p_scattered_cuts():
+        ns, share, key = R.choice([M(), M() + hosts]), R.choice([0.1, 0.3]), next(counter)
+        cuts[key] = [p for p in itertools.permutations(ns, 2) if R.random() < share]
+        w.note("fault", do="scattered_cuts", pairs=cuts[key])
+        wire()
+        return lambda: (cuts.pop(key), wire())
+
+    def p_flap():
+        side, done = R.choice([[pick()], w.insite(w.site[pick()])]), threading.Event()
+        period, both = R.choice([0.06, 0.27, 0.55, 1.1]), R.random() < 0.5
+        tags.add("weather")
+        w.note("fault", do="flap", nodes=side, period=period, both=both, others="some")
+
+        def flap():
+            while not done.wait(period) and not over:
+                w.cut(side, both=both)
+                done.wait(period)
+                wire()
+
+        job = pool.submit(flap)
+        return lambda: (done.set(), job.result())
+
+    def p_replays():
+        w.note("fault", do="replays")
+        w.link(w.all, w.all, 3, R.choice([100, 500]))
+        return lambda: w.link(w.all, w.all, 3, 0)
 
     def o_anchor_sites():
         have = [x for x in sites if site_servers(x)]
@@ -907,7 +953,7 @@ with Rig(
     x_floor2 = x_floor
 
     drawn = {"f_": 1, "o_": 1, "c_": os.environ.get("CLOCKS"), "m_": MORE, "r_": OLD, "u_": UTC}
-    drawn["x_"] = CORE
+    drawn["x_"], drawn["p_"] = CORE, os.environ.get("PATHS")
     K = {
         k[2:]: v
         for k, v in globals().items()

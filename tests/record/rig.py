@@ -111,6 +111,25 @@ class Rig(Net):
             if any(int(mask, 16) & 1 for mask in re.findall(r"Sig(?:Blk|Cgt):\s*(\w+)", status)):
                 process.send_signal(signal.SIGHUP)
 
+    def drop_flows(
+        self, side: list[str], others: list[str], one_in: int, seed: int
+    ) -> Callable[[], object]:
+        """As a dead one of parallel paths does, by addresses and ports. Returns the cure."""
+        table = f"ip t{seed}"
+        lines = [
+            f"add table {table}",
+            f"add chain {table} c {{ type filter hook prerouting priority 0; }}",
+        ]
+        for senders, receivers in ((side, others), (others, side)):
+            sources = ",".join(f"10.2.0.{self.ip[n]}" for n in senders)
+            targets = ",".join(f"10.1.0.{self.ip[n]}" for n in receivers)
+            lines.append(
+                f"add rule {table} c ip saddr {{ {sources} }} ip daddr {{ {targets} }} jhash ip"
+                f" saddr . ip daddr . udp sport . udp dport mod {one_in} seed {seed} == 0 drop"
+            )
+        sp.run(["nft", "-f", "-"], input="\n".join(lines), text=True, check=True)
+        return lambda: sp.run(["nft", f"delete table {table}"], check=True)
+
     def request(self) -> bytes:
         """A real one, from an agent that takes our socket for a server."""
         config = self.D / "c/hosts/a/ear.toml"
