@@ -116,6 +116,13 @@ def await_growth(file: Path, size: int) -> None:
         time.sleep(0.01)
 
 
+def await_payload(output: Path, payload: int) -> None:
+    deadline = time.monotonic() + 20
+    while b",%d\n" % payload not in output.read_bytes():
+        assert time.monotonic() < deadline, f"the stream lacks {payload}"
+        time.sleep(0.1)
+
+
 def play(start_writer: Callable[[], Writer], output: Path) -> int:
     """Gives how many events were stamped again."""
     def stream_goes_on(after_s: float) -> None:
@@ -165,7 +172,7 @@ def main(build: Path) -> None:
         # An event that follows all the acknowledgements shows when the stream has caught up.
         last = start_writer()
         await_growth(last.acks, 10_000)
-        await_growth(output, 50_000)
+        await_payload(output, last.acked()[-1])
         last.process.kill()
         last.feeder.join()
         stream = [(line[:45], int(line[46:])) for line in output.read_text().split("\n")[:-1]]
