@@ -73,6 +73,8 @@ class Clock {
 
   // Call it for every event, after taking packets and stamps from the socket.
   Reading read();
+  // Changes nothing, and gives nothing if the clocks have left the last reading's oscillator.
+  std::optional<Instant> glance() const { return own_.now(baseline()); }
   const Baseline& baseline() const { return guard_.baseline(); }
 
   // Call it every few seconds. It starts to watch a VMClock that has become usable since `open`,
