@@ -28,7 +28,7 @@ class AgentDriver {
   // The same, but it waits for the key file.
   Result<> reload(const AgentConfig& config);
 
-  // Both POLLIN and POLLERR call for `on_readable`, which also does what `on_timer` would.
+  // POLLIN calls for `on_readable`, which also does what `on_timer` would.
   int fd() const { return socket_.fd(); }
   void on_readable() { step(true); }
   void on_timer() { step(agent_.awaits_replies()); }
@@ -41,10 +41,6 @@ class AgentDriver {
   std::function<void(const AgentReport&)> on_report;
 
  private:
-  struct Sent {
-    uint64_t tag = 0;  // 0: its stamp is not awaited
-    Instant before;
-  };
   struct Doubts {
     DoubtBook book;
     std::optional<DoubtList> published;
@@ -88,8 +84,6 @@ class AgentDriver {
   Baseline published_baseline_;
   PerScope<Doubts> doubts_;     // of the scopes that have a steerer
   PerScope<ScopeId> last_ids_;  // which those are of
-  std::array<Sent, 16> sent_{};
-  size_t sends_ = 0;
   uint64_t next_page_check_ = 0;  // in rounds
   Duration nap_{};
 };
