@@ -4,7 +4,7 @@
 declare -A packages=(
   [build]="g++ cmake ninja-build pkgconf libsodium-dev libfmt-dev libexpected-dev libcli11-dev
            libtomlplusplus-dev nlohmann-json3-dev libmicrohttpd-dev libsimdjson-dev
-           clang libbpf-dev libxdp-dev"
+           zlib1g-dev clang libbpf-dev libxdp-dev"
   [test]="ethtool iproute2 libgtest-dev libgmock-dev libbenchmark-dev librapidcheck-dev libcpp-httplib-dev python3
           python3-dev python3-pip python3-setuptools python3-wheel golang-go cargo
           openjdk-17-jdk-headless"

@@ -79,6 +79,9 @@ stage_case_tools() {
   unpack prometheus
   from_conda kubernetes kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd
   from_conda jdk21 openjdk=21
+  from_conda old-postgres postgresql=15.11
+  from_conda python312 python=3.12 pip setuptools wheel
+  from_conda python39 python=3.9
 }
 
 stage_prometheus() { tests/monitor/check_prometheus.py "$tools/usr/bin/promtool" build/bin; }

@@ -32,6 +32,9 @@ def environment() -> dict[str, str]:
         "PROMTOOL": "usr/bin/promtool",
         "HELM": "kubernetes/bin/helm",
         "JAVA_HOME": "jdk21/lib/jvm",
+        "OLD_PG_CONFIG": "old-postgres/bin/pg_config",
+        "PYTHON312": "python312/bin/python3.12",
+        "PYTHON39": "python39/bin/python3.9",
         "LAST_RELEASE": "../0.4.0",
     }
     return {
