@@ -232,6 +232,48 @@ TEST_F(Audit, AFileThatIsRotatedWhileItIsReadIsRefused) {
   }
 }
 
+TEST_F(Audit, AFileMayGrowWhileItIsReadButNotBeWrittenAnew) {
+  for (const std::ios::openmode mode : {std::ios::app, std::ios::trunc}) {
+    options.paths.clear();
+    std::string text = "earliest_ns,latest_ns\r";
+    while (text.size() < 3 * kBlockSize) text += "1,2\r";
+    add_file(text);
+    Input input(options.paths, options.names);
+    const auto scanned = input.scan(
+        1, [](auto&&...) { return Result<>{}; },
+        [&](unsigned /*worker*/, uint64_t block) {
+          std::ranges::replace(text, '2', '3');
+          if (block == 0) std::ofstream(options.paths[0], mode) << text;
+        });
+    EXPECT_EQ(scanned.has_value(), mode == std::ios::app);
+    if (scanned)
+      EXPECT_EQ(*scanned, std::ranges::count(text, '1'));
+    else
+      EXPECT_THAT(scanned.error(), HasSubstr("/0: the file was replaced"));
+  }
+}
+
+// As 0.5.0 printed them, for ids with these times.
+TEST_F(Audit, ReportsWithBareNumbersAreJoinedAsFarAsRoundingAllows) {
+  const auto verdict_on = [&](int64_t first, int64_t second, int unlisted = 0) {
+    options.paths.clear();
+    for (const int64_t ns : {first, second})
+      add_file(fmt::format(
+          R"({{"verdict":"proved","judged":"serial_order","by":"file","events":2,"unlisted":{1},)"
+          R"("resolution_ns":0,"outline":{{"version":1,"origins":[{{"cluster":{{"timescale":"",)"
+          R"("first_start":[{0},1],"first_end":[{0},1],"last_start":[{0},2],"last_end":[{0},2])"
+          R"(}}}}]}}}})",
+          1'800'000'000'000'000'000 + ns, unlisted));
+    return join_reports(options.paths).value().verdict;
+  };
+  EXPECT_EQ(verdict_on(1, 2), Verdict::proved);
+  EXPECT_EQ(verdict_on(2, 1), Verdict::contradicted);
+  EXPECT_EQ(verdict_on(1, 2, 1), Verdict::unproved);
+  EXPECT_EQ(verdict_on(0, 1), Verdict::unproved);
+  EXPECT_EQ(verdict_on(256, 255), Verdict::unproved);
+  EXPECT_EQ(verdict_on(0, 10'000), Verdict::proved);
+}
+
 TEST_F(Audit, JoinedPartsGiveTheVerdictAndResolutionOfTheWhole) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(seed);
@@ -268,7 +310,7 @@ TEST_F(Audit, TheCommandJoinsOnlyWhatFitsTogether) {
   report_on({first, "earliest_ns,latest_ns\n9,10\n11,12\n"});
   EXPECT_THAT(join(2), HasSubstr("another --by"));
   std::string rounded = to_json(findings);
-  std::ofstream(options.paths[1]) << rounded.replace(rounded.find("[9,"), 2, "[9e0");
+  std::ofstream(options.paths[1]) << rounded.replace(rounded.find("[\"9\","), 4, "[9e0");
   EXPECT_THAT(join(2), HasSubstr("rounded"));
   std::ofstream(options.paths[1]) << first;
   EXPECT_THAT(join(2), HasSubstr("/1:1: this is not a line that"));
@@ -285,8 +327,9 @@ TEST_F(Audit, PairsAreAnsweredAsEachAloneWouldBe) {
   };
   const std::string each = test::spanclock({"order", "--json", ledger, "--pair", "b", "c, d"}).out +
                            test::spanclock({"order", "--json", ledger, "--pair", "a", "b"}).out;
-  for (const char* pairs : {"b,\"c, d\"\na,b\n", "\uFEFFFirst;Second\r\nb;c, d\r\n\r\na;b",
-                            "\nb\tc, d\na\tb\n", "b  \"c, d\"\ra b\r"}) {
+  for (const char* pairs :
+       {"b,\"c, d\"\na,b\n", "\uFEFFFirst;Second\r\nb;c, d\r\n\r\na;b", "\nb\tc, d\na\tb\n",
+        "b  \"c, d\"\ra b\r", "first;second\nb;c, d\nfirst;second\na;b\n"}) {
     const test::Ran ran = ask(pairs);
     EXPECT_EQ(ran.out, each) << pairs << ran;
     EXPECT_EQ(ran.code, 3);

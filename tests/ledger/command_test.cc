@@ -66,5 +66,16 @@ TEST_F(Command, StampsAloneDoNotPutAnEffectBeforeItsCause) {
   EXPECT_EQ(all.json()["judged"], "serial_order");
 }
 
+TEST_F(Command, TheZerosOfAFailedReadAreNoTime) {
+  add_file("id,earliest_ns,latest_ns\na,0,0\nb,1800000000000000000,1800000000000000009\n");
+  for (std::vector<std::string> words : std::vector<std::vector<std::string>>{
+           {}, {"--pair", "a", "b"}, {"--stamp-field", "latest_ns"}}) {
+    words.insert(words.begin(), {"order", options.paths[0]});
+    const test::Ran ran = test::spanclock(words);
+    EXPECT_EQ(ran.code, 2) << ran;
+    EXPECT_THAT(ran.err, testing::HasSubstr("/0:2: this event's span or stamp is zero"));
+  }
+}
+
 }  // namespace
 }  // namespace sc::ledger

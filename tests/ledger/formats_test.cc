@@ -1,5 +1,7 @@
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "fixture.h"
 
 namespace sc::ledger {

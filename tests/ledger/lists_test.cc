@@ -108,6 +108,59 @@ TEST_F(Lists, AnEventInAGapLeavesItsHostNoProofOfAPair) {
   EXPECT_EQ(pair_beside(450), Verdict::proved);  // the ledger has grown since the list was taken
 }
 
+TEST_F(Lists, APairNamesTheEventThatShowsALostList) {
+  set_list("h,clear,100,199\nh,clear,300,399\n");
+  add_file("id,host,earliest_ns,latest_ns\na,h,101,102\nb,h,103,104\nlogout,h,250,251\n");
+  EXPECT_THAT(to_text(check_pair(options, "a", "b").value()),
+              AllOf(HasSubstr(R"("a" on "h"  its host's lists have a gap)"),
+                    HasSubstr(R"("logout" on "h"  outside its host's list)")));
+}
+
+TEST_F(Lists, AnUnlistedEventLeavesALedgerUnprovedThoughNoClaimNamesIt) {
+  set_list("h,clear,100,199\n");
+  EXPECT_EQ(
+      outcome_of("id,host,after,earliest_ns,latest_ns\nx,h,,1,2\na,h,,101,102\nb,h,a,103,104\n"),
+      "1/0/0");
+  EXPECT_EQ(findings.verdict(), Verdict::unproved);
+  EXPECT_EQ(findings.resolution_ns, kNoResolution);
+  outcome_of("host,earliest_ns,latest_ns\nh,101,102\nh,103,104\n");
+  EXPECT_EQ(findings.verdict(), Verdict::proved);
+  add_file("host,earliest_ns,latest_ns\nh,1,2\n");
+  EXPECT_EQ(outcome(), "1/0/0");
+  EXPECT_EQ(findings.verdict(), Verdict::unproved);
+}
+
+TEST_F(Lists, EachScopesSpanIsJudgedByThatScopesList) {
+  const auto outcome_with = [&](std::string_view rows, std::string_view events) {
+    options.doubtful_paths = {folder + "/list"};
+    std::ofstream(options.doubtful_paths[0]) << "host,scope,kind,from_ns,to_ns\n" << rows;
+    return outcome_of(fmt::format(
+        "host,earliest_ns,latest_ns,site_earliest_ns,site_latest_ns,site_timescale\n{}", events));
+  };
+  constexpr std::string_view kSiteProves = "h,1,30,10,10,s\nh,1,30,20,20,s\n";
+  EXPECT_EQ(outcome_with("h,cluster,clear,0,40\nh,site,clear,0,40\n", kSiteProves), "1/0/0");
+  EXPECT_EQ(outcome_with("h,,clear,0,40\nh,,doubtful,41,50\n", kSiteProves), "1/0/0");
+  EXPECT_EQ(outcome_with("h,cluster,clear,0,40\n", kSiteProves), "0/1/0");
+  for (const std::string_view clear :
+       {"h,cluster,clear,0,40\nh,site,clear,0,4\n", "h,,clear,0,40\n"}) {
+    EXPECT_EQ(outcome_with(fmt::format("{}h,site,doubtful,5,30\n", clear), kSiteProves), "0/1/0");
+    EXPECT_EQ(findings.doubtful, 2);
+  }
+  constexpr std::string_view kClusterProves = "h,10,10,1,30,s\nh,20,20,1,30,s\n";
+  EXPECT_EQ(outcome_with("h,cluster,clear,0,40\n", kClusterProves), "1/0/0");
+  EXPECT_EQ(outcome_with("h,site,clear,0,40\n", kClusterProves), "0/1/0");
+}
+
+TEST_F(Lists, TwinsAreComparedAsTheyWereWritten) {
+  for (const std::string_view rows : {"h,clear,0,9\nh,doubtful,10,99\n", "h,clear,0,9\n"}) {
+    set_list(rows);
+    const std::string start = "id,seq,host,earliest_ns,latest_ns\na,1,h,1,2\nb,2,h,20,21\n";
+    EXPECT_THAT(outcome_of(start + "b,2,h,20,21\n"), testing::MatchesRegex("[01/]+"));
+    EXPECT_THAT(outcome_of(start + "b,2,h,30,31\n"), HasSubstr("has the same seq"));
+    EXPECT_FALSE(check_pair(options, "a", "b"));
+  }
+}
+
 TEST_F(Lists, AnUnknownKindIsRefused) {
   EXPECT_THAT(outcome_at(1, 2, "h,clean,0,9\n"), HasSubstr("list:3: kind is \"clean\""));
 }

@@ -73,9 +73,7 @@ CLI::Option* add_duration(CLI::App& command, const std::string& name, Target& ta
 }
 
 inline CLI::Option* add_dir(CLI::App& command, std::string& dir, const std::string& help) {
-  // An unset shell variable must not mean "here".
-  const auto named = [](const std::string& text) { return text.empty() ? "name a folder" : ""; };
-  return command.add_option("--dir", dir, help)->type_name("DIR")->check(named, "");
+  return command.add_option("--dir", dir, help)->type_name("DIR");
 }
 
 inline void add_json_flag(CLI::App& command, bool& json) {

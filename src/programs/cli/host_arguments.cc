@@ -68,10 +68,7 @@ void add_doubtful(CLI::App& app) {
        R"(It prints JSON Lines for `spanclock order --doubtful`. First it waits until the agent has
 synced three times, which tests all earlier reads. Exits 3 on a timeout.
 The list starts anew at a reboot, so save it before each.)"});
-  const auto named = [](const std::string& text) { return text.empty() ? "give a name" : ""; };
-  add_value(command, "--host", "NAME", options.host, "What the ledger calls this host")
-      ->required()
-      ->check(named, "");
+  add_value(command, "--host", "NAME", options.host, "What the ledger calls this host")->required();
   add_page(command, options.page);
   add_scope(command, options.scope);
   add_duration(command, "--timeout", options.timeout, 1s, "Give up after this long");

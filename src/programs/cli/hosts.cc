@@ -56,7 +56,8 @@ void forget(const HostsOptions& options, const CensusTarget& target, Census& cen
          name);
   }
   const auto ids = mapped(census.hosts, [](const auto& host) { return host.last.card.id; });
-  if (const auto unanswered = or_stop(forget_hosts(target, ids)); !unanswered.empty())
+  if (const auto unanswered = or_stop(forget_hosts(target, ids), own_failure());
+      !unanswered.empty())
     stop(ExitCode::unavailable, "no answer from {}; repeat this", fmt::join(unanswered, ", "));
 }
 
@@ -66,7 +67,7 @@ void run_hosts(const HostsOptions& options) {
   Session session(options);
   const ClusterView view = session.achieve(Look{});
   const CensusTarget target = session.census_target(view);
-  Census census = or_stop(take_census(target, options.all));
+  Census census = or_stop(take_census(target, options.all), own_failure());
   const bool cut_short = !census.unanswered.empty();
   const auto lost = lost_sites(census, view.roster);
   for (const Member& member : view.silent()) census.unanswered.push_back(member.name);

@@ -1,5 +1,11 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <csignal>
 #include <cstdio>
 #include <exception>
+#include <new>
+#include <set>
 
 #include "programs/cli/arguments.h"
 
@@ -30,8 +36,8 @@ namespace {
 constexpr const char* kFooter = R"(Try it on one machine:
   spanclock cluster up --dir demo --servers 3 --hosts 2
 
-Exit codes: 0 done; 1 refused, or the answer is no; 2 bad arguments or files;
-3 no answer in time (a change may still take effect); 4 unhealthy.)";
+Exit codes: 0 done; 1 refused, or the answer is no; 2 bad arguments or files, or the
+command itself failed; 3 no answer in time (a change may still take effect); 4 unhealthy.)";
 
 // The innermost command that was named, as it is typed.
 std::pair<const CLI::App*, std::string> chosen_command(const CLI::App& app) {
@@ -60,6 +66,53 @@ Stop usage_error(const CLI::App& app, const CLI::ParseError& error) {
   return Stop(ExitCode::bad_input, fmt::format("{}\nSee `{} --help`.", problem, words));
 }
 
+// An unset shell variable must not count as an option that was left out.
+// NOLINTNEXTLINE(misc-no-recursion): commands and groups of options nest three deep
+void reject_empty_values(const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    if (std::ranges::count(option->results(), "") > 0 && !option->check_lname("timescale-field"))
+      throw CLI::ValidationError(option->get_name(), "its value is empty");
+  }
+  for (const CLI::App* part : command.get_subcommands({})) reject_empty_values(*part);
+}
+
+bool asks_for_change(const CLI::App& app) {
+  static const std::set<std::string> kChanging{"init", "up",     "issue", "rotate",   "found",
+                                               "add",  "remove", "set",   "transfer", "recover"};
+  const CLI::App& command = *chosen_command(app).first;
+  if (command.get_name() == "hosts")
+    return command.count("--forget") + command.count("--forget-silent") > 0;
+  return kChanging.contains(command.get_name());
+}
+
+// Last first, as CLI11 wants them. It would give a bare `--option=` the next word as its value.
+std::vector<std::string> words_to_parse(std::span<char*> arguments) {
+  std::vector<std::string> words;
+  bool options_ended = false;
+  for (const std::string_view word : arguments) {
+    options_ended |= word == "--";
+    const bool bare = !options_ended && word.starts_with("--") && word.find('=') == word.size() - 1;
+    words.emplace_back(bare ? word.substr(0, word.size() - 1) : word);
+    if (bare) words.emplace_back();
+  }
+  std::ranges::reverse(words);
+  return words;
+}
+
+// So that whatever the system denies ends as an error with a text, on any thread.
+void catch_own_failures() {
+  // With a handler the write fails instead. SIG_IGN would pass on to the nodes of `cluster up`.
+  for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, [](int) {});
+  // A closed stream stays unusable, but no file or socket takes its number.
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+  std::set_new_handler([] {
+    std::fputs("spanclock: out of memory\n", stderr);
+    std::_Exit(static_cast<int>(own_failure()));
+  });
+}
+
 void run(int argc, char** argv) {
   CLI::App app("A fault-tolerant interval clock, which proves the order of events across hosts.",
                "spanclock");
@@ -72,24 +125,28 @@ void run(int argc, char** argv) {
   add_utc_commands(app);
   // Last, since commands inherit these from the moment that they are added.
   app.require_subcommand(1)->footer(kFooter);
+  app.parse_complete_callback([&app] {
+    reject_empty_values(app);
+    if (asks_for_change(app)) begin_change();
+  });
   try {
-    app.parse(argc, argv);
+    app.parse(words_to_parse(std::span(argv, argc).subspan(1)));
   } catch (const CLI::Success& request) {
     app.exit(request);
-    return;
   } catch (const CLI::ParseError& error) {
     throw usage_error(app, error);
   }
-  if (std::ferror(stdout) != 0) stop(ExitCode::failed, "the output could not be written");
+  check_output();
 }
 
 }  // namespace
 }  // namespace sc::cli
 
 int main(int argc, char** argv) try {
+  sc::cli::catch_own_failures();
   sc::cli::run(argc, argv);
 } catch (const std::exception& error) {
   if (*error.what() != '\0') sc::cli::complain(error.what());
   const auto* stop = dynamic_cast<const sc::cli::Stop*>(&error);
-  return static_cast<int>(stop != nullptr ? stop->code : sc::cli::ExitCode::failed);
+  return static_cast<int>(stop != nullptr ? stop->code : sc::cli::own_failure());
 }

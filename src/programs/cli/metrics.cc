@@ -141,7 +141,7 @@ void run_metrics(const MetricsOptions& options) {
   } else if (options.output.empty()) {
     print(host_metrics(options.page));
   } else {
-    or_stop(replace_file(options.output, as_bytes(host_metrics(options.page)), Sync::none));
+    or_reject(replace_file(options.output, as_bytes(host_metrics(options.page)), Sync::none));
   }
 }
 

@@ -27,8 +27,8 @@ A record may name its span's `timescale`, and add spans in narrower scopes, as
 `site_earliest_ns`, `site_latest_ns` and `site_timescale`, or the same with `region_`.
 Commit stamps and ids have a serial order, which need not be the order in real time.
 
-Exit codes: 0 proved, or before; 1 contradicted, or after; 2 bad input;
-3 unproved, uncertain or unrelated.)";
+Exit codes: 0 proved, or before; 1 contradicted, or after; 2 bad input, or the check
+or its output failed; 3 unproved, uncertain or unrelated.)";
 
 struct OrderOptions {
   ledger::Options ledger;
@@ -92,7 +92,7 @@ void run_order(const OrderOptions& options) {
     for (const ledger::Claim& claim : claims) {
       show(claim);
       verdict = std::max(verdict, claim.verdict);
-      unlisted |= claim.any_is(ledger::Trust::unlisted);
+      unlisted |= claim.any_is_unlisted();
     }
   } else if (options.join) {
     const auto joined = or_reject(ledger::join_reports(input.paths));

@@ -1,12 +1,16 @@
 #include "programs/cli/output.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cstdio>
 
+#include "platform/os/fd.h"
 #include "tools/admin/text.h"
 
 namespace sc::cli {
 namespace {
+
+constinit std::atomic<bool> changing = false;
 
 void write_lines(std::FILE* stream, std::string_view text) {
   std::string safe;
@@ -25,7 +29,21 @@ size_t characters_in(std::string_view text) {
 
 }  // namespace
 
-void print(std::string_view text) { write_lines(stdout, text); }
+void begin_change() { changing = true; }
+
+ExitCode own_failure() { return changing ? ExitCode::unavailable : ExitCode::bad_input; }
+
+void check_output() {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return;
+  stop(own_failure(), "the output could not be written{}",
+       changing ? ", but the command has done its work. Look before you repeat it"
+                : ": " + last_error());
+}
+
+void print(std::string_view text) {
+  write_lines(stdout, text);
+  if (!changing) check_output();
+}
 
 void print_json(const Json& value) { say("{}", json_text(value)); }
 

@@ -17,7 +17,7 @@ namespace sc::cli {
 enum class ExitCode : uint8_t {
   ok = 0,
   failed = 1,       // refused, or the answer is no
-  bad_input = 2,    // arguments or files
+  bad_input = 2,    // arguments or files, or the command itself failed; nothing was changed
   unavailable = 3,  // no answer in time; a change may still take effect
   unhealthy = 4,    // from a health check
 };
@@ -46,7 +46,14 @@ T or_reject(Result<T> result) {
   return or_stop(std::move(result), ExitCode::bad_input);
 }
 
-// To stdout, at once.
+// From now on the command may change the cluster or its files.
+void begin_change();
+// For a failure of the command itself, such as a lack of memory. That is no answer and no refusal.
+ExitCode own_failure();
+// Stops the command if any of its output was lost.
+void check_output();
+
+// To stdout, at once. If that fails, the command stops, unless it has a change to finish.
 void print(std::string_view text);
 void print_json(const Json& value);
 void print_either(bool as_json, const Json& value, std::string_view text);

@@ -78,7 +78,7 @@ ExitCode look_and_show(Session& session, const StatusOptions& options, const cha
     const std::string& error = view ? census.error() : view.error().text;
     if (json) print_json({{"steerer", nullptr}, {"error", error}});
     complain(error);
-    return view ? ExitCode::failed : exit_code_of(view.error());
+    return view ? own_failure() : exit_code_of(view.error());
   }
   show(*view, *census, options);
   const bool well = healthy(*view) && (options.servers_only || healthy(*census));

@@ -9,6 +9,7 @@
 #include "platform/os/resolve.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/seen.h"
+#include "programs/cli/session.h"
 #include "tools/admin/client.h"
 #include "tools/admin/cuts.h"
 
@@ -49,7 +50,7 @@ bool seat_is_needed(const ClusterView& view, const Member& self) {
 
 // From the configuration each time, so that a cluster whose names are gone counts as gone. The
 // chart's pods keep no admin.toml.seen.
-std::optional<ClusterView> look(const Path& config) {
+std::optional<ClusterView> look(const Path& config, std::set<std::string>& members_ever) {
   Seen seen;
   auto target = load_admin_target(config, [&](ClusterId cluster) {
     seen = load_seen(weakly_canonical(config), cluster).value_or(Seen{});
@@ -60,6 +61,8 @@ std::optional<ClusterView> look(const Path& config) {
   target->latest = seen.latest;
   const AdminResult view = AdminClient(*target).run(Look{Survey::Extent::links}, kLongestLook);
   if (!view || view->strays) return std::nullopt;
+  members_ever.merge(seen.names);
+  for (const Member& member : view->roster.members) members_ever.insert(member.name);
   if (cuts_in(*view).empty()) return *view;
   // It takes a while to be sure of a cut, and meanwhile another server may have had its turn.
   AdminResult fresh = AdminClient(*target).run(Look{}, kLongestLook);
@@ -108,6 +111,13 @@ bool is_one_of_last_two_sources(const Roster& roster, const Member& self) {
   Roster rest = roster;
   std::erase_if(rest.members, [&](const Member& member) { return member.name == self.name; });
   return roster.members_in(self.site_id()) == 2 && !rest.any_site_gives_time();
+}
+
+// A name that was never a member's may be another spelling of one that is needed.
+void let_stop(const std::string& name, const std::set<std::string>& members_ever,
+              const Roster& roster) {
+  if (!members_ever.contains(name)) throw Stop(ExitCode::failed, no_such_server(name, roster));
+  say("{} may stop.", name);
 }
 
 }  // namespace
@@ -160,11 +170,12 @@ void run_member_wait_to_stop(const MemberOptions& options) {
   auto give_up_at = kNever;
   auto give_up_on_all_at = kNever;
   std::string told;
+  std::set<std::string> members_ever;
   reject_bad_input(options);
   while (true) {
     const auto began = steady_clock::now();
     const bool none_stays = nobody_stays(options);
-    const auto view = look(options.config);
+    const auto view = look(options.config, members_ever);
     const Spare spare = view ? judge_stopping(*view, options.name) : judge_unseen(options.config);
     const auto now = steady_clock::now();
     const bool down = spare.verdict == Spare::Verdict::yes;
@@ -173,7 +184,7 @@ void run_member_wait_to_stop(const MemberOptions& options) {
                           ? std::optional(view->status_of(id_of(options.name))->span->latest)
                           : std::nullopt;
     if (now > go_at || (time && has_turn(view->roster, options.name, *time))) {
-      say("{} may stop.", options.name);
+      let_stop(options.name, members_ever, view->roster);
       return;
     }
     const bool of_use = spare.verdict != Spare::Verdict::of_no_use;

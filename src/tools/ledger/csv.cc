@@ -73,12 +73,12 @@ bool looks_like_row(std::string_view line, const CsvHeader& header,
          (cells.size() > header.fields.size() && has_stamps(cells.size() - header.fields.size()));
 }
 
-// Such an event is an error. A blank line in a cell, or one that is short of cells, is none.
-bool looks_like_row_without_stamps(std::string_view line, const CsvHeader& header) {
+// It may lack its stamps, which is an error. A line that is blank or short of cells is no row.
+bool looks_like_whole_row(std::string_view line, const CsvHeader& header) {
   return !is_blank(line) &&
          std::cmp_greater_equal(std::ranges::count(line, header.separator) + 1,
                                 header.titles.size()) &&
-         looks_like_row(line, header, is_missing);
+         (looks_like_row(line, header) || looks_like_row(line, header, is_missing));
 }
 
 // What psql and its like print around a table: a rule, "(2 rows)" or "2 rows in set (0.01 sec)".
@@ -244,7 +244,7 @@ Result<> CsvRecord::check_shape(const CsvHeader& header) const {
     int rows = 0;
     for (std::string_view rest = text_; !rest.empty();) {
       const std::string_view line = take_line(rest);
-      rows += looks_like_row(line, header) || looks_like_row_without_stamps(line, header) ? 1 : 0;
+      rows += looks_like_whole_row(line, header) ? 1 : 0;
     }
     if (rows > 1)
       return fail(

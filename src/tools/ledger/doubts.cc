@@ -1,6 +1,7 @@
 #include "tools/ledger/doubts.h"
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 
 namespace sc::ledger {
@@ -14,15 +15,23 @@ Edges padded(Edges range, int64_t by) {
 // Between that scope's time and that of a record which names none.
 int64_t furthest_apart(Scope scope) { return scope == Scope::cluster ? 0 : kWidestSpanNs; }
 
-void replace_spans(Stamp& stamp, Scope scope, Edges span, Trust trust) {
-  Stamp widened{.trust = trust, .place = stamp.place};
-  widened.origin[scope] = stamp.origin[scope];
-  widened.spans[scope] = span;
-  stamp = widened;
+uint64_t digest_of(const Stamp& stamp) {
+  std::array<uint64_t, 1 + 3 * kScopes.size()> words{stamp.unique};
+  for (size_t at = 1; const Scope scope : kScopes) {
+    words[at++] = stamp.origin[scope];
+    words[at++] = stamp.spans[scope].earliest;
+    words[at++] = stamp.spans[scope].latest;
+  }
+  return Stamp::kDigest |
+         std::hash<std::string_view>{}({reinterpret_cast<const char*>(words.data()), sizeof words});
 }
 
-void unlist(Stamp& stamp) {
-  replace_spans(stamp, stamp.widest_scope(), {INT64_MIN, INT64_MAX}, Trust::unlisted);
+void unlist(Stamp& stamp, Trust trust = Trust::unlisted) {
+  const Scope scope = stamp.widest_scope();
+  Stamp widened{.trust = trust, .place = stamp.place, .unique = digest_of(stamp)};
+  widened.origin[scope] = stamp.origin[scope];
+  widened.spans[scope] = {INT64_MIN, INT64_MAX};
+  stamp = widened;
 }
 
 }  // namespace
@@ -37,6 +46,7 @@ void Doubts::add_window(std::string_view host, std::optional<Scope> scope, Edges
   if (scope) {
     known.widest = std::min(known.widest.value_or(*scope), *scope);
     join(known.own[*scope].windows, window);
+    join(known.named_windows[*scope], window);
     return;
   }
   join(known.shared.windows, window);
@@ -85,6 +95,14 @@ bool Doubts::in_gap(const Ranges& ranges, Edges span) {
   return next != ranges.end() && next->second > span.latest;
 }
 
+std::optional<Edges> Doubts::hull(const Ranges& ranges, Edges span) {
+  const auto first = ranges.lower_bound(span.earliest);
+  if (first == ranges.end() || first->second > span.latest) return std::nullopt;
+  auto last = ranges.lower_bound(span.latest);
+  if (last == ranges.end() || last->second > span.latest) --last;
+  return Edges{first->second, last->first};
+}
+
 void Doubts::widen(std::string_view host, bool commit_stamp, bool names_timescale,
                    Stamp& stamp) const {
   const auto found = hosts_.find(host);
@@ -96,7 +114,20 @@ void Doubts::widen(std::string_view host, bool commit_stamp, bool names_timescal
   // A store for every event would have the threads contend.
   if (!known.matched) known.matched = true;
   const bool unnamed = !names_timescale && stamp.origin == Origin{{stamp.origin.cluster()}};
-  bool lost = false;
+  std::optional<Stamp> kept = listed_spans(known, commit_stamp, unnamed, stamp);
+  if (!kept || kept->origin == Origin{}) {
+    unlist(stamp);
+    if (!kept) known.note_in_gap(stamp);
+  } else if (kept->origin != stamp.origin || kept->trust != Trust::sound) {
+    kept->unique = digest_of(stamp);
+    stamp = *kept;
+  }
+}
+
+std::optional<Stamp> Doubts::listed_spans(const Host& known, bool commit_stamp, bool unnamed,
+                                          const Stamp& stamp) {
+  Stamp kept{.place = stamp.place};
+  bool all_listed = false;  // a wider span places the read in a list that serves all scopes
   for (const Scope scope : kScopes) {
     if (stamp.origin[scope] == 0) continue;
     const Scope listed_in = unnamed ? known.widest.value_or(scope) : scope;
@@ -104,27 +135,35 @@ void Doubts::widen(std::string_view host, bool commit_stamp, bool names_timescal
     const Edges span = stamp.spans[scope];
     const Edges read{commit_stamp ? earliest_behind(span.earliest) : span.earliest, span.latest};
     const Edges reach = padded(read, furthest_apart(listed_in));
-    if (!covers(list.listed, read) && !covers(known.shared.listed, reach)) {
-      lost = in_gap(list.listed, read) || in_gap(known.shared.listed, reach);
-      if (lost) break;
+    const bool in_shared_list = all_listed || covers(known.shared.listed, reach);
+    if (!in_shared_list && !covers(list.listed, read)) {
+      const bool lost = in_gap(list.listed, read) || in_gap(known.shared.listed, reach);
+      if (lost && kept.origin == Origin{}) return std::nullopt;
       continue;
     }
-    const auto first = list.windows.lower_bound(read.earliest);
-    if (first == list.windows.end() || first->second > span.latest) return;
-    const auto last = list.windows.lower_bound(span.latest);
-    const bool ends_inside = last != list.windows.end() && last->second <= span.latest;
-    replace_spans(stamp, scope,
-                  {std::min(span.earliest, first->second), ends_inside ? last->first : span.latest},
-                  Trust::doubtful);
-    return;
+    kept.origin[scope] = stamp.origin[scope];
+    kept.spans[scope] = span;
+    if (const auto touched = hull(all_listed ? known.named_windows[scope] : list.windows, read)) {
+      kept.spans[scope] = {std::min(span.earliest, touched->earliest),
+                           std::max(span.latest, touched->latest)};
+      kept.trust = Trust::doubtful;
+      break;
+    }
+    all_listed = in_shared_list;
   }
-  if (lost && !known.lost_a_list) known.lost_a_list = true;
-  unlist(stamp);
+  return kept;
 }
 
-void Doubts::allow_for_lost_list(std::string_view host, Stamp& stamp) const {
+void Doubts::Host::note_in_gap(const Stamp& stamp) const {
+  const std::scoped_lock lock(mutex);
+  if (!first_in_gap || stamp.place < first_in_gap->place) first_in_gap = stamp;
+}
+
+std::optional<Stamp> Doubts::allow_for_lost_list(std::string_view host, Stamp& stamp) const {
   const auto found = hosts_.find(host);
-  if (found != hosts_.end() && found->second.lost_a_list) unlist(stamp);
+  if (found == hosts_.end() || stamp.trust == Trust::unlisted) return std::nullopt;
+  if (found->second.first_in_gap) unlist(stamp, Trust::beside_gap);
+  return found->second.first_in_gap;
 }
 
 std::optional<std::string> Doubts::unmatched_host() const {

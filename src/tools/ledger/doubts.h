@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -25,14 +26,16 @@ class Doubts {
   void close();
   bool in_use() const { return closed_; }
 
-  // A doubtful stamp keeps only the widest scope that is listed, since a window holds for one. A
+  // Each scope's span is judged by that scope's list. One that isn't listed is dropped, and so are
+  // those narrower than a doubtful one. The event is unlisted if none is left. A
   // commit stamp is the latest edge of a span that may have reached further back. A lone span that
   // names no timescale is taken to be in the widest scope of its host's lists.
   void widen(std::string_view host, bool commit_stamp, bool names_timescale, Stamp& stamp) const;
 
   // After all events have been widened. If one lay in a gap of its host's lists, a list was lost,
   // and a wrong stamp of that time could lie anywhere. So none of that host's counts as listed.
-  void allow_for_lost_list(std::string_view host, Stamp& stamp) const;
+  // Returns that event, if this stamp was listed until now.
+  std::optional<Stamp> allow_for_lost_list(std::string_view host, Stamp& stamp) const;
 
   // A host that has windows alone, and that `widen` was never asked about.
   std::optional<std::string> unmatched_host() const;
@@ -44,6 +47,8 @@ class Doubts {
   static bool covers(const Ranges& ranges, Edges span);
   // The span touches no range, and one follows it.
   static bool in_gap(const Ranges& ranges, Edges span);
+  // From the start of the first range that the span touches, to the end of the last.
+  static std::optional<Edges> hull(const Ranges& ranges, Edges span);
 
   struct List {
     Ranges windows;
@@ -56,15 +61,23 @@ class Doubts {
     List shared;  // the records that name no scope
     // Their windows include the shared ones, with room for the way between the scopes.
     PerScope<List> own;
-    std::optional<Scope> widest;  // that a record names
+    PerScope<Ranges> named_windows;  // without the shared ones
+    std::optional<Scope> widest;     // that a record names
     bool has_clear_time = false;
     mutable std::atomic<bool> matched = false;
-    mutable std::atomic<bool> lost_a_list = false;
+    mutable std::mutex mutex;  // guards the next, while events are widened
+    mutable std::optional<Stamp> first_in_gap;
+
+    void note_in_gap(const Stamp& stamp) const;
   };
   struct LessInAnyCase {
     using is_transparent = void;
     bool operator()(std::string_view a, std::string_view b) const;
   };
+
+  // What the host's lists leave of a stamp. Nothing if it lies in a gap of them.
+  static std::optional<Stamp> listed_spans(const Host& known, bool commit_stamp, bool unnamed,
+                                           const Stamp& stamp);
 
   std::map<std::string, Host, LessInAnyCase> hosts_;
   bool closed_ = false;

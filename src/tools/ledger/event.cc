@@ -13,6 +13,9 @@ namespace {
 
 // The library's text for the timescale of a reading that failed.
 constexpr std::string_view kNoTimescale = "0000000000000000/0/cluster";
+// A real cluster's time lies between these, which are in 2001 and 2096.
+constexpr int64_t kFirstDateNs = 1'000'000'000'000'000'000;
+constexpr int64_t kLastDateNs = 4 * kFirstDateNs;
 
 constexpr char folded(char c) {
   if (c == ' ' || c == '-') return '_';
@@ -176,6 +179,25 @@ bool EventBuilder::has_span(SpanFields fields) const {
   return given(fields.earliest) || given(fields.latest);
 }
 
+void EventBuilder::drop_unread_span() {
+  if (!has_span(kMain) && has_narrower_span()) given_ &= ~(1U << kEarliest | 1U << kLatest);
+}
+
+bool EventBuilder::has_span_in_stamps_timescale(Scope scope) const {
+  const SpanFields fields = scope == Scope::site ? kSite : kRegion;
+  return scope != Scope::cluster && has_span(fields) && has(fields.timescale) &&
+         same_name(texts_[fields.timescale], texts_[kTimescale]);
+}
+
+tl::unexpected<std::string> EventBuilder::lacks(Field field, std::string_view advice) const {
+  const bool may_be_list = schema_->doubts.in_use() && (given_ & ~(1U << kHost)) == 0;
+  return fail("this event has no {}{}{}", names()[field],
+              may_be_list ? ". If this file is a host's list, it needs a --doubtful of its own, as "
+                            "each list does. Or join the lists in one file"
+                          : "",
+              advice);
+}
+
 Result<> EventBuilder::add_narrower_span(Scope scope, SpanFields fields, OriginNames& timescales) {
   if (!has_span(fields)) return {};
   for (const Field field : {fields.earliest, fields.latest, fields.timescale})
@@ -187,12 +209,10 @@ Result<> EventBuilder::add_narrower_span(Scope scope, SpanFields fields, OriginN
 // A record with a commit stamp needs no span of its own.
 Result<> EventBuilder::take_edges_from_stamp() {
   if (names()[kStamp].empty())
-    return fail(
-        "this event has no {}. If the field has another name, give it with --{}-field. "
-        "For commit stamps or ids, use --stamp-field",
-        names()[has(kEarliest) ? kLatest : kEarliest], has(kEarliest) ? "latest" : "earliest");
-  if (!has(kStamp)) return fail("this event has no {}", names()[kStamp]);
-  if (has(kEarliest) && has(kLatest)) return {};
+    return lacks(has(kEarliest) ? kLatest : kEarliest,
+                 fmt::format(". If the field has another name, give it with --{}-field. "
+                             "For commit stamps or ids, use --stamp-field",
+                             has(kEarliest) ? "latest" : "earliest"));
   const int64_t stamp = integers_[kStamp];
   set_integer(kEarliest, names()[kEarliest].empty() ? stamp : earliest_behind(stamp));
   set_integer(kLatest, stamp);
@@ -204,7 +224,7 @@ Result<> EventBuilder::take_edges_from_stamp() {
 Result<> EventBuilder::check_timescale_is_plain() const {
   const bool stamped = !names()[kStamp].empty();
   if (has(kTimescale)) {
-    if (texts_[kTimescale] == kNoTimescale && (stamped || (!has_span(kRegion) && !has_span(kSite))))
+    if (texts_[kTimescale] == kNoTimescale && (stamped || !has_narrower_span()))
       return fail("{} is {}, which is that of a read that failed", names()[kTimescale],
                   shown(kNoTimescale));
     return {};
@@ -231,13 +251,15 @@ Result<const Event*> EventBuilder::finish() {
   event_.host = has(kHost) ? texts_[kHost] : "";
   event_.names_timescale = has(kTimescale);
   event_.seq = has(kSeq) ? std::optional(integers_[kSeq]) : std::nullopt;
+  drop_unread_span();
   TRY(check_timescale_is_plain());
 
   OriginNames timescales;
   const Scope scope = has(kTimescale) ? scope_of_timescale(texts_[kTimescale]) : Scope::cluster;
   const bool stamped = !names()[kStamp].empty();
-  if (stamped || has_span(kMain) || (!has_span(kRegion) && !has_span(kSite))) {
-    if (stamped || !has(kEarliest) || !has(kLatest)) TRY(take_edges_from_stamp());
+  if (stamped && !has(kStamp)) return lacks(kStamp);
+  if (has_span(kMain) || (stamped ? !has_span_in_stamps_timescale(scope) : !has_narrower_span())) {
+    if (!has(kEarliest) || !has(kLatest)) TRY(take_edges_from_stamp());
     TRY(add_span(scope, kMain, timescales));
   }
   TRY(add_narrower_span(Scope::region, kRegion, timescales));
@@ -245,6 +267,9 @@ Result<const Event*> EventBuilder::finish() {
   event_.stamp.origin = TRY(origins_.origin(timescales));
   if (has(kStamp)) event_.commit_stamp = {integers_[kStamp], event_.stamp.origin[scope], unique_};
   if (names()[kEarliest].empty()) event_.stamp.unique = unique_;
+  const Edges widest = event_.stamp.spans[event_.stamp.widest_scope()];
+  event_.is_zero = widest == Edges{} || (stamped && integers_[kStamp] == 0);
+  event_.is_dated = widest.earliest >= kFirstDateNs && widest.latest < kLastDateNs;
 
   if (!schema_->doubts.in_use()) return &event_;
   if (event_.host.empty())

@@ -100,6 +100,8 @@ struct Event {
   std::string_view id;
   std::string_view host;
   bool names_timescale = false;
+  bool is_zero = false;   // its only span is, or its commit stamp
+  bool is_dated = false;  // its time may be a real cluster's
   std::vector<std::string_view> after;
 };
 
@@ -135,6 +137,10 @@ class EventBuilder {
 
   bool has(Field field) const { return (given_ >> field & 1U) != 0; }
   bool has_span(SpanFields fields) const;
+  bool has_narrower_span() const { return has_span(kRegion) || has_span(kSite); }
+  bool has_span_in_stamps_timescale(Scope scope) const;
+  void drop_unread_span();
+  tl::unexpected<std::string> lacks(Field field, std::string_view advice = "") const;
   Result<> set_commit_stamp(std::string_view text);
   Result<> check_timescale_is_plain() const;
   Result<> take_edges_from_stamp();

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#include <zlib.h>
 
 #include <cerrno>
 
@@ -11,6 +12,22 @@ namespace {
 
 // Enough for nearly any header or record. A longer one takes a second read.
 constexpr size_t kShortRead = 8192;
+
+// The coarsest file system dates its files in steps of this.
+constexpr std::chrono::seconds kCoarsestDate{2};
+
+auto date_of_change(const struct stat& status) {
+  return std::chrono::sys_seconds(std::chrono::seconds(status.st_ctim.tv_sec)) +
+         std::chrono::nanoseconds(status.st_ctim.tv_nsec);
+}
+
+uint64_t checksum_of(std::span<const char> bytes, uint64_t before = 0) {
+  return crc32_z(before, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
+}
+
+tl::unexpected<std::string> replaced(const Source& source) {
+  return fail("{}: the file was replaced or cut short while it was read", source.name());
+}
 
 // Counts in bytes, which compilers vectorize; std::count widens each byte to 64 bits.
 uint64_t count_lines(std::string_view text) {
@@ -51,6 +68,7 @@ struct File::Guess {
 };
 
 Result<> File::find_format(std::span<char> head, const FieldNames& names) {
+  const std::string written(head.data(), head.size());
   std::string_view text(head.data(), head.size());
   source_.find_line_end(text);
   source_.end_lines_in_line_feeds(head);
@@ -58,19 +76,28 @@ Result<> File::find_format(std::span<char> head, const FieldNames& names) {
     return fail("{}: {}", source_.name(), found.error());
   const size_t header = head.size() - text.size();
   next_ = first_ = Location(index_, 1 + count_lines({head.data(), header}), header);
-  reserved_ = regular_ ? header : head.size();
+  furthest_ = reserved_ = regular_ ? header : head.size();
+  checksum_ = checksum_of({written.data(), header});
   if (!regular_) unfinished_ = text;
   return {};
 }
 
-Result<> File::open(const FieldNames& names, Buffer& buffer) {
-  if (opened_) return {};
+Result<Fd> File::open_fd(struct stat& status) const {
   Fd fd(source_.path == "-" ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)
                             : ::open(source_.path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status{};
   if (!fd || fstat(fd.get(), &status) != 0) return fail("{}: {}", source_.name(), last_error());
-  regular_ = source_.path != "-" && S_ISREG(status.st_mode);
+  return fd;
+}
+
+Result<> File::open(const FieldNames& names, Buffer& buffer) {
+  if (opened_) return {};
+  struct stat status{};
+  Fd fd = TRY(open_fd(status));
+  regular_ = S_ISREG(status.st_mode);
   identity_ = {status.st_dev, status.st_ino};
+  if (regular_) start_ = lseek(fd.get(), 0, SEEK_CUR);
+  if (date_of_change(status) + kCoarsestDate < std::chrono::system_clock::now())
+    changed_ = date_of_change(status);
 
   const std::span head(buffer.data(), kBlockSize);
   size_t size = TRY(fill(source_, fd, head.first(kShortRead)));
@@ -80,7 +107,7 @@ Result<> File::open(const FieldNames& names, Buffer& buffer) {
   }
   TRY(find_format(head.first(size), names));
   if (regular_)
-    size_ = std::max<uint64_t>(status.st_size, size);
+    size_ = std::max<uint64_t>(status.st_size, start_ + size) - start_;
   else
     pipe_ = std::move(fd);
   opened_ = true;
@@ -88,8 +115,11 @@ Result<> File::open(const FieldNames& names, Buffer& buffer) {
 }
 
 File::Chunk File::reserve(size_t size) {
-  const Chunk chunk{chunks_++, reserved_, std::min<uint64_t>(size, size_ - reserved_)};
-  reserved_ += chunk.size;
+  size = std::min<uint64_t>(size, size_ - reserved_);
+  const Chunk chunk{chunks_++, reserved_, size,
+                    std::min<uint64_t>(size, std::max(furthest_, reserved_) - reserved_)};
+  reserved_ += size;
+  furthest_ = std::max(furthest_, reserved_);
   return chunk;
 }
 
@@ -100,20 +130,42 @@ uint64_t File::rewind(std::optional<Location> place) {
   return std::exchange(reserved_, next_.offset()) - next_.offset();
 }
 
-Result<std::string_view> File::fetch(uint64_t offset, size_t size, char* into) const {
+Result<File::Changed> File::read_stored(uint64_t offset, std::span<char> into) const {
+  struct stat status{};
+  const Fd fd = TRY(open_fd(status));
+  if (identity_ != std::pair(status.st_dev, status.st_ino)) return replaced(source_);
+  const size_t got = TRY(fill(source_, fd, into, start_ + offset));
+  if (got < into.size()) return replaced(source_);
+  return date_of_change(status);
+}
+
+Result<> File::check_unchanged(std::span<char> room) const {
+  const Changed changed = TRY(read_stored(0, {}));
+  if (changed == changed_) return {};
+  uint64_t checksum = 0;
+  for (uint64_t offset = 0; offset < size_; offset += room.size()) {
+    room = room.first(std::min<uint64_t>(room.size(), size_ - offset));
+    TRY(read_stored(offset, room));
+    checksum = checksum_of(room, checksum);
+  }
+  if (checksum != checksum_) return replaced(source_);
+  return {};
+}
+
+Result<std::span<char>> File::fetch_bytes(uint64_t offset, size_t size, char* into) const {
   if (regular_) {
     size = std::min<uint64_t>(size, size_ - offset);
-    const Fd fd(::open(source_.path.c_str(), O_RDONLY | O_CLOEXEC));
-    struct stat status{};
-    if (!fd || fstat(fd.get(), &status) != 0) return fail("{}: {}", source_.name(), last_error());
-    const size_t got = TRY(fill(source_, fd, {into, size}, offset));
-    if (got < size || identity_ != std::pair(status.st_dev, status.st_ino))
-      return fail("{}: the file was replaced or cut short while it was read", source_.name());
+    TRY(read_stored(offset, {into, size}));
   } else {
     size = TRY(fill(source_, pipe_, {into, size}));
   }
-  source_.end_lines_in_line_feeds({into, size});
-  return std::string_view(into, size);
+  return std::span(into, size);
+}
+
+Result<std::string_view> File::fetch(uint64_t offset, size_t size, char* into) const {
+  const std::span<char> bytes = TRY(fetch_bytes(offset, size, into));
+  source_.end_lines_in_line_feeds(bytes);
+  return std::string_view(into, bytes.size());
 }
 
 File::Guess File::guess_records(std::string_view chunk) const {
@@ -155,17 +207,23 @@ Result<Block> File::cut(std::span<char> chunk, const Guess& guess, bool last) {
 
 Result<Block> File::read(const Chunk& chunk, Buffer& buffer) {
   char* const start = buffer.data() + kBlockSize;
-  const auto text = fetch(chunk.offset, chunk.size, start);
-  const Guess guess = guess_records(text.value_or(""));
-  if (text && text->size() < chunk.size) {
-    size_ = chunk.offset + text->size();
+  const auto text = fetch_bytes(chunk.offset, chunk.size, start);
+  const std::span<char> bytes = text.value_or(std::span(start, 0));
+  const std::span<char> unseen = regular_ && text ? bytes.subspan(chunk.seen) : bytes.first(0);
+  const uint64_t checksum = checksum_of(unseen);
+  source_.end_lines_in_line_feeds(bytes);
+  const Guess guess = guess_records({start, bytes.size()});
+  if (text && bytes.size() < chunk.size) {
+    size_ = chunk.offset + bytes.size();
     pipe_ = {};
   }
   Result<Block> block;
   turns_.take(chunk.turn, [&] {
+    const bool last = chunk.offset + chunk.size >= size_;
+    checksum_ = crc32_combine(checksum_, checksum, std::ssize(unseen));
     if (state_ && !text) state_ = tl::unexpected(text.error());
-    block = state_.and_then(
-        [&] { return cut({start, text->size()}, guess, chunk.offset + chunk.size >= size_); });
+    if (state_ && last && regular_) state_ = check_unchanged({buffer.data(), kBlockSize});
+    block = state_.and_then([&] { return cut(bytes, guess, last); });
     if (!block) state_ = tl::unexpected(block.error());
   });
   return block;

@@ -2,10 +2,14 @@
 
 // One file of a ledger, cut into blocks of whole records. Many threads can read a regular file at
 // once. It is open only during a read, since a ledger may have more files than a process may open.
+//
+// A file may grow meanwhile, and only its bytes tell that from being written anew. So one that may
+// have changed is read a second time, and must give the checksum of what was judged.
 
-#include <sys/types.h>
+#include <sys/stat.h>
 
 #include <array>
+#include <chrono>
 #include <string>
 
 #include "platform/os/fd.h"
@@ -24,6 +28,7 @@ class File {
     uint64_t turn = 0;
     uint64_t offset = 0;
     size_t size = 0;
+    size_t seen = 0;  // so many of its first bytes were in a chunk before a rewind
   };
 
   File(std::string path, uint32_t index) : source_{std::move(path)}, index_(index) {}
@@ -51,9 +56,14 @@ class File {
 
  private:
   struct Guess;
+  using Changed = std::chrono::sys_time<std::chrono::nanoseconds>;  // a file's ctime
 
   Result<> find_format(std::span<char> head, const FieldNames& names);
+  Result<std::span<char>> fetch_bytes(uint64_t offset, size_t size, char* into) const;
   Result<std::string_view> fetch(uint64_t offset, size_t size, char* into) const;
+  Result<Fd> open_fd(struct stat& status) const;
+  Result<Changed> read_stored(uint64_t offset, std::span<char> into) const;
+  Result<> check_unchanged(std::span<char> room) const;
   Guess guess_records(std::string_view chunk) const;
   Result<size_t> whole_records(std::string_view text, bool last, uint64_t line) const;
   Result<Block> cut(std::span<char> chunk, const Guess& guess, bool last);
@@ -63,15 +73,19 @@ class File {
   bool opened_ = false;
   bool regular_ = false;
   std::pair<dev_t, ino_t> identity_;
+  uint64_t start_ = 0;  // of the ledger in a regular file; standard input may be partly read
+  std::optional<Changed> changed_;  // nothing if so lately that a later change might get that date
   Fd pipe_;
   Location first_;              // below the header
   uint64_t size_ = UINT64_MAX;  // when it was opened; a pipe's is known at its end
   uint64_t reserved_ = 0;       // the offset of the next chunk
+  uint64_t furthest_ = 0;       // that `reserved_` has been
   uint64_t chunks_ = 0;
 
   Turns turns_;             // guards all that follows
   Location next_;           // of the next block
   std::string unfinished_;  // its text so far
+  uint64_t checksum_ = 0;   // of the header and the chunks so far
   Result<> state_;          // the first error
 };
 

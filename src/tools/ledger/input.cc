@@ -12,6 +12,10 @@ namespace {
 // A pipe can't be read again, so this much is kept for naming events.
 constexpr uint64_t kKeptBytes = 8 * kBlockSize;
 
+void keep_first(std::optional<Stamp>& kept, const std::optional<Stamp>& other) {
+  if (other && (!kept || other->place < kept->place)) kept = other;
+}
+
 }  // namespace
 
 void Census::add(const Event& event) {
@@ -19,6 +23,8 @@ void Census::add(const Event& event) {
   lowest_seq = std::min(lowest_seq, event.seq.value_or(INT64_MAX));
   highest_seq = std::max(highest_seq, event.seq.value_or(INT64_MIN));
   any_timescale |= event.names_timescale;
+  any_dated |= event.is_dated;
+  if (event.is_zero && !first_zero) first_zero = event.stamp;
   if (event.stamp.trust == Trust::doubtful) ++doubtful;
   if (event.stamp.trust == Trust::unlisted && unlisted++ == 0) first_unlisted = event.stamp;
 }
@@ -30,9 +36,9 @@ void Census::add(const Census& other) {
   doubtful += other.doubtful;
   unlisted += other.unlisted;
   any_timescale |= other.any_timescale;
-  if (other.first_unlisted &&
-      (!first_unlisted || other.first_unlisted->place < first_unlisted->place))
-    first_unlisted = other.first_unlisted;
+  any_dated |= other.any_dated;
+  keep_first(first_unlisted, other.first_unlisted);
+  keep_first(first_zero, other.first_zero);
 }
 
 Input::Input(const std::vector<std::string>& paths, FieldNames names, Doubts doubts,
@@ -143,8 +149,14 @@ Result<uint64_t> Input::scan(unsigned workers, const Take& take, const EndBlock&
   return finish();
 }
 
-// Either of these was given in order to hold back a proof, and a misspelling would let it through.
 Result<uint64_t> Input::finish() const {
+  // Only a fake clock's time passes through zero.
+  if (census_.first_zero && census_.any_dated) {
+    const Location place = census_.first_zero->place;
+    return fail("{}:{}: this event's span or stamp is zero, which is that of a read that failed",
+                files_[place.file()].source().name(), place.line());
+  }
+  // Either of these was given to hold back a proof, and a misspelling would let it through.
   const std::string& timescale = schema_.names[kTimescale];
   if (!census_.any_timescale && !timescale.empty() && timescale != usual_field_names()[kTimescale])
     return fail("no event has the field {}, which was given for the timescale", shown(timescale));

@@ -34,6 +34,8 @@ struct Census {
   uint64_t doubtful = 0;  // that touched a doubtful window
   uint64_t unlisted = 0;  // that lay outside their host's list
   std::optional<Stamp> first_unlisted;
+  std::optional<Stamp> first_zero;
+  bool any_dated = false;
   bool any_timescale = false;
   int64_t lowest_seq = INT64_MAX;
   int64_t highest_seq = INT64_MIN;
@@ -73,7 +75,7 @@ class Input {
   void count(const Census& seen) { census_.add(seen); }
   void start_again();
   // The number of events. It is an error if none matches a doubtful window's host, or a name given
-  // to the timescale's field.
+  // to the timescale's field, or if one has the zeros of a failed read.
   Result<uint64_t> finish() const;
 
   const Census& census() const { return census_; }

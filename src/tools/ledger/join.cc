@@ -1,6 +1,7 @@
 #include "tools/ledger/join.h"
 
 #include <cctype>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "tools/ledger/report.h"
@@ -11,7 +12,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kVersion = 1;  // of the outline
+// Of the outline. Version 2 has its numbers as text, which no program rounds.
+constexpr int kVersion = 2;
 
 struct Part {
   std::string name;
@@ -22,7 +24,8 @@ struct Part {
 
 // The library would take a fraction too, which is what a program that rounds stamps leaves.
 template <class T>
-T integer(const Json& json) {
+T integer(const Json& written) {
+  const Json json = written.is_string() ? Json::parse(written.get<std::string>()) : written;
   const bool fits = json.is_number_unsigned()
                         ? std::in_range<T>(json.get<uint64_t>())
                         : json.is_number_integer() && std::in_range<T>(json.get<int64_t>());
@@ -37,8 +40,37 @@ size_t index_in(const auto& words, const std::string& word) {
   return found - words.begin();
 }
 
+// A program that holds numbers as doubles writes a large one exactly as held, or with zeros last.
+// It can't keep kNoUnique in range.
+bool may_be_rounded(const Position& position) {
+  const auto [time, unique] = position;
+  const auto held = static_cast<double>(time);
+  return unique != Stamp::kNoUnique && std::abs(held) >= 0x1p53 &&
+         (time % 10 == 0 || static_cast<__int128_t>(held) == time);
+}
+
+// Version 1 has bare numbers. Unless one of them shows that they were kept as printed, each time
+// stands for all that could have been rounded to it.
+void allow_for_rounding(Bounds& bounds) {
+  constexpr int64_t kMostNs =
+      2048;  // a double's step at 2^63, once to hold it and once to print it
+  auto& [first_start, first_end, last_start, last_end] = bounds;
+  if (!std::ranges::all_of(std::array{first_start, first_end, last_start, last_end},
+                           may_be_rounded))
+    return;
+  for (Position* start : {&first_start, &last_start})
+    start->first = std::max(start->first, INT64_MIN + kMostNs) - kMostNs;
+  for (Position* end : {&first_end, &last_end})
+    end->first = std::min(end->first, INT64_MAX - kMostNs) + kMostNs;
+}
+
+Json as_texts(const auto& pair) {
+  return Json::array({std::to_string(pair.first), std::to_string(pair.second)});
+}
+
 Outline outline_in(const Json& json) {
-  if (json.at("version") != kVersion) throw std::invalid_argument("it is of another version");
+  const int version = integer<int>(json.at("version"));
+  if (version < 1 || version > kVersion) throw std::invalid_argument("it is of another version");
   Outline outline;
   if (json.contains("seq"))
     outline.seqs = {integer<int64_t>(json["seq"].at(0)), integer<int64_t>(json["seq"].at(1))};
@@ -55,6 +87,7 @@ Outline outline_in(const Json& json) {
       group.timescales[scope] = name;
       group.bounds[scope] = {position("first_start"), position("first_end"), position("last_start"),
                              position("last_end")};
+      if (version == 1) allow_for_rounding(group.bounds[scope]);
     }
   }
   if (outline.groups.empty()) throw std::invalid_argument("its outline is empty");
@@ -139,17 +172,18 @@ std::pair<Verdict, uint64_t> judge_groups(const Outline::Group& first,
 
 Json json_of_outline(const Outline& outline) {
   Json json{{"version", kVersion}};
-  if (outline.seqs) json["seq"] = *outline.seqs;
+  if (outline.seqs) json["seq"] = as_texts(*outline.seqs);
   for (const Outline::Group& group : outline.groups) {
     Json& origin = json["origins"].emplace_back();
     for (const Scope scope : kScopes) {
       const Bounds& bounds = group.bounds[scope];
       if (const auto& timescale = group.timescales[scope])
-        origin[kScopeWords[static_cast<size_t>(scope)]] = {{"timescale", *timescale},
-                                                           {"first_start", bounds.first_start},
-                                                           {"first_end", bounds.first_end},
-                                                           {"last_start", bounds.last_start},
-                                                           {"last_end", bounds.last_end}};
+        origin[kScopeWords[static_cast<size_t>(scope)]] = {
+            {"timescale", *timescale},
+            {"first_start", as_texts(bounds.first_start)},
+            {"first_end", as_texts(bounds.first_end)},
+            {"last_start", as_texts(bounds.last_start)},
+            {"last_end", as_texts(bounds.last_end)}};
     }
   }
   return json;
@@ -180,6 +214,7 @@ Result<Joined> join_reports(const std::vector<std::string>& paths) {
     all.events += part.alone.events;
     all.unlisted += part.alone.unlisted;
   }
+  all.verdict = std::max(all.verdict, best_verdict_with(all.unlisted));
   return all;
 }
 

@@ -5,7 +5,6 @@
 #include <atomic>
 #include <bit>
 #include <deque>
-#include <future>
 #include <mutex>
 #include <unordered_map>
 
@@ -189,16 +188,16 @@ Result<Sequence> check_by_after(Input& input, const Options& options, Scorecard&
   TRY(input.scan(options.threads, take));
 
   std::atomic<bool> any_found = false;
-  std::vector<std::future<Result<Scorecard>>> parts;
-  parts.reserve(shards);
-  for (unsigned shard = 0; shard < shards; ++shard)
-    parts.push_back(std::async(std::launch::async, [&, shard] {
-      Scorecard part(options.examples);
-      return judge_references(sorters[shard], shard, input, options, part, lists, any_found)
-          .map([&] { return part; });
-    }));
-  for (auto& future : parts) {
-    const Scorecard part = TRY(future.get());
+  std::vector<Result<Scorecard>> parts(shards, Scorecard(0));
+  on_threads(shards, [&](unsigned shard) {
+    Scorecard part(options.examples);
+    parts[shard] =
+        judge_references(sorters[shard], shard, input, options, part, lists, any_found).map([&] {
+          return part;
+        });
+  });
+  for (Result<Scorecard>& judged : parts) {
+    const Scorecard part = TRY(std::move(judged));
     score.add(part);
   }
   if (const auto stamp = TRY(lists.first())) {
@@ -343,9 +342,14 @@ Result<Claim> answer(const Question& question, const Sought& first, const Sought
                 field, shown(first.stamp ? question.second : question.first));
   Stamp a = *first.stamp;
   Stamp b = *second.stamp;
-  input.schema().doubts.allow_for_lost_list(first.host, a);
-  input.schema().doubts.allow_for_lost_list(second.host, b);
+  const auto gap_of_a = input.schema().doubts.allow_for_lost_list(first.host, a);
+  const auto gap_of_b = input.schema().doubts.allow_for_lost_list(second.host, b);
   Claim claim = claim_of({judge(a, b), a, b}, input);
+  if (gap_of_a) claim.in_gaps.push_back(input.mention(*gap_of_a));
+  if (gap_of_b && (!gap_of_a || gap_of_a->place != gap_of_b->place))
+    claim.in_gaps.push_back(input.mention(*gap_of_b));
+  claim.first->host = first.host;
+  claim.second.host = second.host;
   claim.first->id = question.first;  // which a pipe may no longer have
   claim.second.id = question.second;
   if (first.commit_stamp) {
@@ -384,8 +388,10 @@ Result<Findings> check_order(const Options& options) {
                     .neighbours = score.neighbours(),
                     .resolution_ns = score.resolution_ns()};
   if (sequence) findings.outline = outline_of(*sequence, input, by);
-  if (const auto& stamp = input.census().first_unlisted)
+  if (const auto& stamp = input.census().first_unlisted) {
     findings.first_unlisted = input.mention(*stamp);
+    findings.resolution_ns = kNoResolution;
+  }
   for (const auto& pair : score.examples()) findings.examples.push_back(claim_of(pair, input));
   if (findings.neighbours.pairs > 0) return findings;
   if (events == 0) return fail("the ledger has no events");

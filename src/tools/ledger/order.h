@@ -46,10 +46,12 @@ struct Claim {
   std::optional<Scope> scope;  // that decided
   // For a pair with commit stamps, the verdict on their serial order. `verdict` is on the real one.
   std::optional<Verdict> serial;
+  std::vector<Mention> in_gaps;  // for a pair, the events that show a lost list of its hosts
 
   bool any_is(Trust trust) const {
     return second.trust == trust || (first && first->trust == trust);
   }
+  bool any_is_unlisted() const { return any_is(Trust::unlisted) || any_is(Trust::beside_gap); }
 };
 
 // All that is needed of one sequence of events to judge it against those before and after it.
@@ -63,6 +65,12 @@ struct Outline {
   std::optional<std::pair<int64_t, int64_t>> seqs;  // the first and the last
   std::vector<Group> groups;
 };
+
+// An unlisted event may show that a list was lost, and a wrong stamp of that time may lie in any
+// clear time. So it leaves a ledger unproved, even if no claim names it.
+constexpr Verdict best_verdict_with(uint64_t unlisted_events) {
+  return unlisted_events > 0 ? Verdict::unproved : Verdict::proved;
+}
 
 struct Findings {
   By by = By::file;
@@ -85,7 +93,7 @@ struct Findings {
   Verdict verdict() const {
     if (contradicted > 0) return Verdict::contradicted;
     if (unrelated > 0) return Verdict::unrelated;
-    return unproved > 0 ? Verdict::unproved : Verdict::proved;
+    return unproved > 0 ? Verdict::unproved : best_verdict_with(unlisted);
   }
 };
 

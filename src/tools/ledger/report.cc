@@ -20,7 +20,7 @@ constexpr Words kBysInFull{"by sequence number", "by their references",
 constexpr std::string_view kUnlistedReason = "a host's list of doubtful windows may be incomplete";
 constexpr std::string_view kUnlistedRemedy =
     "Give --doubtful what `spanclock doubtful` prints on each host, after its last event and\n"
-    "before each of its reboots.\n";
+    "before each of its reboots, once its programs have stopped.\n";
 
 std::string_view word(const Words& words, auto choice) {
   return words[static_cast<size_t>(choice)];
@@ -38,6 +38,7 @@ std::string line_of(const Mention& event) {
   if (event.seq) text += fmt::format("  seq {}", *event.seq);
   if (event.commit_stamp) text += fmt::format("  stamp {}", *event.commit_stamp);
   if (event.trust == Trust::unlisted) return text + "  outside its host's list\n";
+  if (event.trust == Trust::beside_gap) return text + "  its host's lists have a gap\n";
   text += fmt::format("  [{}, {}]", event.earliest, event.latest);
   if (!event.timescale.empty()) text += " in " + shown(event.timescale);
   return text + (event.trust == Trust::doubtful ? ", widened over a doubtful window\n" : "\n");
@@ -74,7 +75,7 @@ Json json_of(const Mention& event) {
   json["latest_ns"] = event.latest;
   if (!event.timescale.empty()) json["timescale"] = event.timescale;
   if (event.trust == Trust::doubtful) json["doubtful"] = true;
-  if (event.trust == Trust::unlisted) json["unlisted"] = true;
+  if (event.trust >= Trust::unlisted) json["unlisted"] = true;
   return json;
 }
 
@@ -228,7 +229,7 @@ std::string to_text(const Claim& pair) {
     reason = (pair.serial ? "the times at which they may have been stamped overlap by "
                           : "the spans overlap by ") +
              distance;
-  const bool unlisted = pair.any_is(Trust::unlisted);
+  const bool unlisted = pair.any_is_unlisted();
   if (unlisted) reason = kUnlistedReason;
   if (pair.verdict == Verdict::unrelated) reason = "they share no timescale";
   std::string text = fmt::format("{}: {}\n", order, reason);
@@ -236,6 +237,10 @@ std::string to_text(const Claim& pair) {
     text += fmt::format("In the serial order, {}. That alone is no evidence of which came first.\n",
                         word(kSerialReasons, *pair.serial));
   text += line_of(*pair.first) + line_of(pair.second);
+  for (const Mention& event : pair.in_gaps)
+    text +=
+        "No list covers this event, so any stamp of its host may be a wrong one of that time:\n" +
+        line_of(event);
   return unlisted ? text.append(kUnlistedRemedy) : text;
 }
 

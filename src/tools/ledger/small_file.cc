@@ -60,6 +60,7 @@ Result<std::vector<Question>> read_questions(const std::string& path) {
   std::vector<Question> questions;
   CsvRecord row;
   uint64_t line = 1;
+  bool has_header = false;
   for (std::string_view text = all; !text.empty();) {
     std::string at = fmt::format("{}:{}: ", source.name(), line);
     line += row.take(text, separator);
@@ -68,8 +69,12 @@ Result<std::vector<Question>> read_questions(const std::string& path) {
     if (ids.size() != 2)
       return fail("{}a row must have two ids with {} between them, but this has {}", at,
                   shown({&separator, 1}), ids.size());
-    if (questions.empty() && Title(ids[0]).gives("first") && Title(ids[1]).gives("second"))
+    // Files that were joined repeat their header. With none at the top, these are ids.
+    if ((questions.empty() || has_header) && Title(ids[0]).gives("first") &&
+        Title(ids[1]).gives("second")) {
+      has_header = true;
       continue;
+    }
     questions.push_back({std::string(ids[0]), std::string(ids[1]), std::move(at)});
   }
   if (questions.empty()) return fail("{}: this has no pairs", source.name());

@@ -7,7 +7,8 @@
 #include <cerrno>
 #include <filesystem>
 #include <system_error>
-#include <thread>
+
+#include "tools/ledger/turns.h"
 
 namespace sc::ledger {
 namespace {
@@ -80,10 +81,7 @@ Result<std::span<const Keyed>> Sorter::refill(Run& run, size_t most) const {
 }
 
 Result<> Sorter::drain(const std::function<Result<>(const Keyed&)>& take) {
-  std::vector<std::jthread> threads;
-  threads.reserve(filling_.size());
-  for (Run& run : filling_) threads.emplace_back([&run] { sort(run.records); });
-  threads.clear();
+  on_threads(filling_.size(), [this](unsigned worker) { sort(filling_[worker].records); });
 
   struct Cursor {
     std::span<const Keyed> rest;

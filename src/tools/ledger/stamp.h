@@ -59,8 +59,9 @@ using Origin = PerScope<uint16_t>;
 // What its host's list of doubtful windows has made of a stamp.
 enum class Trust : uint8_t {
   sound,
-  doubtful,  // its span has been widened over a window
-  unlisted,  // the list may lack a window there, so its span has been widened over all time
+  doubtful,    // its span has been widened over a window
+  unlisted,    // the list may lack a window there, so its span has been widened over all time
+  beside_gap,  // the same, because another event shows that one of its host's lists was lost
 };
 
 // An edge. Ids that share a time are in the order of their `unique`.
@@ -68,17 +69,22 @@ using Position = std::pair<int64_t, uint64_t>;
 
 struct Stamp {
   static constexpr uint64_t kNoUnique = UINT64_MAX;  // above that of any id
+  static constexpr uint64_t kDigest = uint64_t{1} << 63;
 
   PerScope<Edges> spans;  // zeros where `origin` has 0
   Origin origin;
   Trust trust = Trust::sound;
   Location place;
-  uint64_t unique = kNoUnique;  // of an id that is judged by its serial order
+  // Of an id that is judged by its serial order. Once a list has changed the spans, it is kDigest
+  // and a digest of what was written, so that records which differed still do.
+  uint64_t unique = kNoUnique;
 
   Position start(Scope scope) const {
-    return {spans[scope].earliest, unique == kNoUnique ? 0 : unique};
+    return {spans[scope].earliest, unique < kDigest ? unique : 0};
   }
-  Position end(Scope scope) const { return {spans[scope].latest, unique}; }
+  Position end(Scope scope) const {
+    return {spans[scope].latest, unique < kDigest ? unique : kNoUnique};
+  }
   bool same_spans(const Stamp& other) const {
     return origin == other.origin && spans == other.spans && unique == other.unique;
   }

@@ -7,17 +7,12 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <thread>
-#include <vector>
 
 namespace sc::ledger {
 
-// Calls `work(unsigned worker)` on that many threads, and waits for them.
-void on_threads(unsigned workers, const auto& work) {
-  std::vector<std::jthread> threads;
-  threads.reserve(workers);
-  for (unsigned worker = 0; worker < workers; ++worker) threads.emplace_back(work, worker);
-}
+// Calls `work` on that many threads, and waits for them. Workers may wait for each other, so none
+// begins until all threads exist. Throws std::runtime_error if the system gives too few.
+void on_threads(unsigned workers, const std::function<void(unsigned worker)>& work);
 
 class Turns {
  public:

@@ -1,0 +1,15 @@
+# A clear span in one scope vouched for the others
+
+Found by the tester of ledgers and PostgreSQL, a model. At level 4, a site's span inside the site's window proved a
+false order by over 1 ms, because the record's cluster span was clear.
+
+**Cause.** `widen` returned at the first scope that was listed and clear, and kept all spans. That also kept a cluster
+span that no list covered, beside a clear site span.
+
+**Fix.** Each scope's span is judged by that scope's list: kept, widened or dropped. A list that names no scope still
+serves all of them.
+
+**Cost.** A span in a scope that the host's lists don't cover no longer proves anything.
+
+**Test.** 
+`Lists.EachScopesSpanIsJudgedByThatScopesList`.
