@@ -4,7 +4,9 @@
 // choose between two histories after a split brain. It is like PostgreSQL's timeline history.
 //
 // Histories part only where one is resumed: by the disks, or by a forced election. So a change is
-// named by its count and by the epoch in which its history had last been resumed.
+// named by its number and by the epoch in which its history had last been resumed. A steerer may be
+// replaced while only its own disk has a change, so its successors skip that number. A bare number
+// then tells a host whether a server of the same branch has a saved change.
 
 #include <cstdint>
 #include <optional>
@@ -32,18 +34,21 @@ inline constexpr size_t kMostBranches = 3;
 inline constexpr size_t kMostAncestors = 1000;
 
 struct ChangeHistory {
-  uint64_t changes = 0;  // adding or removing a member takes two; a forced election skips many
-  uint64_t saved = 0;    // those of them that are known to be on a majority of disks
+  uint64_t changes = 0;  // the number of the last. Adding or removing a member takes two
+  uint64_t saved = 0;    // of the last that is known to be on a majority of disks
   Epoch resumed_in = 0;
   Epoch forced_in = 0;           // the last resumption that was forced
   std::vector<Branch> branches;  // the last few that have a change, oldest first
-  // These two came after the encoding was fixed, so they are not among `fields`.
+  // These came after the encoding was fixed, so they are not among `fields`.
   std::vector<Branch> ancestors;  // the branches before those
   Digest ancestry = 0;            // of `ancestors`, encoded; 0: there are none
+  Epoch changed_in = 0;           // of the last change; 0: not known
 
   // All that are known, oldest first.
   std::vector<Branch> all_branches() const;
   void count_changes_up_to(uint64_t count);
+  // Gives a change a higher number than any that the steerer of an earlier epoch can have used.
+  void add_change(Epoch epoch);
   // Whether `other` has a change that it knows to be saved, and that isn't here.
   bool lacks(const ChangeHistory& other) const;
   // Whether taking this in place of `other` undoes a saved change or a forced election.
