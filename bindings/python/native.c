@@ -5,6 +5,8 @@
 #include <Python.h>
 #include <spanclock/spanclock.h>
 #include <string.h>
+#include <sys/queue.h>
+#include <time.h>
 
 static const char kClock[] = "spanclock.Clock";
 static const char kQueue[] = "spanclock.Queue";
@@ -21,12 +23,20 @@ typedef struct {
   PyObject* scopes[SPANCLOCK_SCOPES];
   PyObject* make_error;
   newfunc new_tuple;
+  PyObject* f_code; /* these two names, of a frame's attributes */
+  PyObject* f_lasti;
   /* The last timescale that was read in each scope, and its text. */
   spanclock_timescale timescales[SPANCLOCK_SCOPES];
   PyObject* texts[SPANCLOCK_SCOPES];
 } State;
 
 static State* state_of(PyObject* module) { return PyModule_GetState(module); }
+
+/* From the headers of Python 3.12 on, Py_RETURN_NONE takes no reference, which older ones need. */
+static PyObject* none(void) {
+  Py_IncRef(Py_None);
+  return Py_None;
+}
 
 static PyObject* raise_with(PyObject* module, int error, const char* reason) {
   PyObject* exception = PyObject_CallFunction(state_of(module)->make_error, "iy", error, reason);
@@ -94,9 +104,12 @@ static PyObject* bind(PyObject* module, PyObject* arguments) {
                         &fresh.scopes[2], &fresh.make_error, &plain))
     return NULL;
   fresh.new_tuple = (newfunc)PyType_GetSlot(plain, Py_tp_new);
+  fresh.f_code = PyUnicode_InternFromString("f_code");
+  fresh.f_lasti = PyUnicode_InternFromString("f_lasti");
+  if (fresh.f_code == NULL || fresh.f_lasti == NULL) return NULL;
   Py_INCREF(arguments); /* for good, since calls may come until the interpreter ends */
   *state_of(module) = fresh;
-  Py_RETURN_NONE;
+  return none();
 }
 
 static PyObject* open_clock(PyObject* module, PyObject* arguments) {
@@ -287,6 +300,13 @@ static PyObject* wait_past(PyObject* module, PyObject* arguments) {
   return PyBool_FromLong(error == SPANCLOCK_OK);
 }
 
+/* As time.monotonic, which a program's tests may have frozen. */
+static PyObject* monotonic(PyObject* Py_UNUSED(module), PyObject* Py_UNUSED(nothing)) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return PyFloat_FromDouble((double)now.tv_sec + ((double)now.tv_nsec / 1e9));
+}
+
 static PyObject* until_past(PyObject* module, PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock* clock = handle_and(arguments, kClock, numbers);
@@ -298,7 +318,7 @@ static PyObject* until_past(PyObject* module, PyObject* arguments) {
 
 static PyObject* none_or_raise(PyObject* module, int error) {
   if (error != SPANCLOCK_OK) return raise_error(module, error);
-  Py_RETURN_NONE;
+  return none();
 }
 
 /* A queue's capsule holds a reference to its clock's. */
@@ -331,7 +351,7 @@ static PyObject* queue_cancel(PyObject* Py_UNUSED(module), PyObject* arguments) 
   spanclock_queue* queue = handle_and(arguments, kQueue, numbers);
   if (queue == NULL) return NULL;
   spanclock_queue_cancel(queue, numbers[0]); /* at worst, a tag comes that nobody waits for */
-  Py_RETURN_NONE;
+  return none();
 }
 
 /* A list of tags. It doesn't wait. */
@@ -354,7 +374,7 @@ static PyObject* queue_shutdown(PyObject* Py_UNUSED(module), PyObject* handle) {
   spanclock_queue* queue = unwrap(handle, kQueue);
   if (queue == NULL) return NULL;
   spanclock_queue_shutdown(queue);
-  Py_RETURN_NONE;
+  return none();
 }
 
 static PyObject* change_with(PyObject* module, int (*change)(spanclock*, int64_t),
@@ -378,12 +398,62 @@ static PyObject* doubtful(PyObject* module, PyObject* handle) {
 
 /* A writer is a class and no capsule, because a method in Python around `end` would cost more than
  * the call. No call lets go of the GIL, so none can run beside `close`. */
-typedef struct {
+typedef struct Writer {
   PyObject base;
   PyObject* module;
   PyObject* clock;
   spanclock_writer* handle; /* null unless it is open */
+  LIST_ENTRY(Writer) among_open;
 } Writer;
+
+static LIST_HEAD(, Writer) open_writers;
+
+/* An instruction in a running function. The pointers are only compared. */
+typedef struct {
+  const void* frame;
+  const void* code;
+  long instruction;
+} Place;
+
+/* Python runs signal handlers when a call returns. If one raises, it drops the call's result before
+ * the program has it. So each thread notes its last id and where it was begun, and an id that is
+ * dropped with an exception, at that very place, is ended. Any other may live on as text. */
+static _Thread_local struct {
+  const void* object;
+  const State* state;
+  spanclock_id id;
+  Place place;
+} last_begun;
+
+static Place present_place(const State* state) {
+  PyObject* frame = (PyObject*)PyEval_GetFrame();
+  PyObject* code = frame != NULL ? PyObject_GetAttr(frame, state->f_code) : NULL;
+  PyObject* instruction = code != NULL ? PyObject_GetAttr(frame, state->f_lasti) : NULL;
+  const Place place = {frame, code, instruction != NULL ? PyLong_AsLong(instruction) : -1};
+  if (instruction == NULL) PyErr_Clear();
+  Py_XDECREF(code);
+  Py_XDECREF(instruction);
+  return place;
+}
+
+static int is_last_begun_in_its_place(PyObject* stamp) {
+  const Place here = present_place(last_begun.state);
+  return here.instruction >= 0 && memcmp(&here, &last_begun.place, sizeof here) == 0 &&
+         PyLong_AsLong(PyTuple_GetItem(stamp, 0)) == last_begun.id.time_ns;
+}
+
+static void finalize_id(PyObject* stamp) {
+  if (PyErr_Occurred() == NULL || stamp != last_begun.object) return;
+  PyObject* exception[3];
+  PyErr_Fetch(&exception[0], &exception[1], &exception[2]);
+  if (is_last_begun_in_its_place(stamp)) {
+    const Writer* writer = NULL;
+    LIST_FOREACH(writer, &open_writers, among_open) {
+      spanclock_writer_end(writer->handle, last_begun.id); /* only one has it */
+    }
+  }
+  PyErr_Restore(exception[0], exception[1], exception[2]);
+}
 
 static Writer* if_open(PyObject* self) {
   if (((Writer*)self)->handle != NULL) return (Writer*)self;
@@ -392,6 +462,7 @@ static Writer* if_open(PyObject* self) {
 }
 
 static void close_writer(Writer* writer) {
+  if (writer->handle != NULL) LIST_REMOVE(writer, among_open);
   spanclock_writer_close(writer->handle);
   writer->handle = NULL;
   Py_CLEAR(writer->clock);
@@ -411,6 +482,7 @@ static int writer_init(PyObject* self, PyObject* arguments, PyObject* Py_UNUSED(
     raise_error(module, error);
     return -1;
   }
+  LIST_INSERT_HEAD(&open_writers, writer, among_open);
   Py_IncRef(writer->module = module);
   Py_IncRef(writer->clock = handle);
   return 0;
@@ -426,25 +498,40 @@ static void writer_free(PyObject* self) {
 
 static PyObject* writer_close(PyObject* self, PyObject* Py_UNUSED(nothing)) {
   close_writer((Writer*)self);
-  Py_RETURN_NONE;
+  return none();
 }
 
-static PyObject* writer_begin(PyObject* self, PyObject* Py_UNUSED(nothing)) {
-  const Writer* writer = if_open(self);
-  if (writer == NULL) return NULL;
-  spanclock_id id;
-  return id_or_raise(writer->module, spanclock_writer_begin(writer->handle, 0, &id, NULL), &id);
-}
-
-static PyObject* writer_begin_span(PyObject* self, PyObject* Py_UNUSED(nothing)) {
+/* An id, or with `span` the pair of both. */
+static PyObject* begin_with(PyObject* self, spanclock_span* span) {
+  last_begun.object = NULL;
   const Writer* writer = if_open(self);
   if (writer == NULL) return NULL;
   PyObject* module = writer->module;
   spanclock_id id;
-  spanclock_span span;
-  const int error = spanclock_writer_begin(writer->handle, 0, &id, &span);
+  const int error = spanclock_writer_begin(writer->handle, 0, &id, span);
   if (error != SPANCLOCK_OK) return raise_error(module, error);
-  return Py_BuildValue("NN", id_or_raise(module, error, &id), span_or_raise(module, error, &span));
+  PyObject* stamp = id_or_raise(module, error, &id);
+  PyObject* result = stamp == NULL || span == NULL
+                         ? stamp
+                         : Py_BuildValue("NN", stamp, span_or_raise(module, error, span));
+  if (result == NULL) {
+    spanclock_writer_end(writer->handle, id);
+    return NULL;
+  }
+  last_begun.place = present_place(state_of(module));
+  last_begun.state = state_of(module);
+  last_begun.id = id;
+  last_begun.object = stamp;
+  return result;
+}
+
+static PyObject* writer_begin(PyObject* self, PyObject* Py_UNUSED(nothing)) {
+  return begin_with(self, NULL);
+}
+
+static PyObject* writer_begin_span(PyObject* self, PyObject* Py_UNUSED(nothing)) {
+  spanclock_span span;
+  return begin_with(self, &span);
 }
 
 static PyObject* writer_end(PyObject* self, PyObject* stamp) {
@@ -468,6 +555,22 @@ static PyObject* writer_watermark(PyObject* self, PyObject* Py_UNUSED(nothing)) 
   return error != SPANCLOCK_OK ? raise_error(writer->module, error) : PyLong_FromLongLong(mark);
 }
 
+static int add_class(PyObject* module, PyType_Spec* spec) {
+  PyObject* type = PyType_FromSpec(spec);
+  const int failed =
+      type != NULL ? PyObject_SetAttrString(module, strrchr(spec->name, '.') + 1, type) : -1;
+  Py_XDECREF(type);
+  return failed;
+}
+
+/* A base of Id. A `__del__` in Python could not see the exception. */
+static int add_id_base(PyObject* module) {
+  static PyType_Slot slots[] = {{Py_tp_finalize, finalize_id}, {0, NULL}};
+  static PyType_Spec spec = {"spanclock._native.IdBase", 0, 0,
+                             Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE, slots};
+  return add_class(module, &spec);
+}
+
 static int add_writer_class(PyObject* module) {
   static PyMethodDef methods[] = {
       {"begin", writer_begin, METH_NOARGS,
@@ -487,10 +590,7 @@ static int add_writer_class(PyObject* module) {
                                 {0, NULL}};
   static PyType_Spec spec = {"spanclock._native.Writer", sizeof(Writer), 0,
                              Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE, slots};
-  PyObject* type = PyType_FromSpec(&spec);
-  const int failed = type != NULL ? PyObject_SetAttrString(module, "Writer", type) : -1;
-  Py_XDECREF(type);
-  return failed;
+  return add_class(module, &spec);
 }
 
 static PyObject* open_fake(PyObject* module, PyObject* arguments) {
@@ -582,6 +682,7 @@ static PyMethodDef methods[] = {
     {"now_monotonic", now_monotonic, METH_O, NULL},
     {"now_utc", now_utc, METH_O, NULL},
     {"wait_past", wait_past, METH_VARARGS, NULL},
+    {"monotonic", monotonic, METH_NOARGS, NULL},
     {"until_past", until_past, METH_VARARGS, NULL},
     {"open_queue", open_queue, METH_O, NULL},
     {"queue_push", queue_push, METH_VARARGS, NULL},
@@ -602,7 +703,8 @@ static PyMethodDef methods[] = {
     {NULL, NULL, 0, NULL},
 };
 
-static PyModuleDef_Slot steps[] = {{Py_mod_exec, add_writer_class}, {0, NULL}};
+static PyModuleDef_Slot steps[] = {
+    {Py_mod_exec, add_id_base}, {Py_mod_exec, add_writer_class}, {0, NULL}};
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "spanclock._native",
                                  .m_size = sizeof(State), .m_methods = methods, .m_slots = steps};

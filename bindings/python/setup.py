@@ -11,6 +11,10 @@ REPOSITORY = Path(__file__).resolve().parent.parent.parent
 
 
 class Build(build_ext):  # type: ignore[misc]
+    def get_ext_filename(self, fullname: str) -> str:
+        # Python 3.15 would add the platform, and older ones don't look for such a name.
+        return os.path.join(*fullname.split(".")) + ".abi3.so"
+
     def build_extension(self, ext: Extension) -> None:
         folder = Path(self.build_temp).resolve()
         folder.mkdir(parents=True, exist_ok=True)
@@ -19,6 +23,7 @@ class Build(build_ext):  # type: ignore[misc]
             subprocess.run([REPOSITORY / "packaging/build_library", folder], check=True)
             ext.include_dirs.append(os.fspath(REPOSITORY / "include"))
             ext.library_dirs.append(os.fspath(folder / "whole"))
+        self.force = True  # setuptools would go by the date of native.c, and keep an old library
         super().build_extension(ext)
 
 

@@ -2,6 +2,7 @@
 //! neither, builds it from the repository.
 
 use std::env;
+use std::path::Path;
 use std::process::Command;
 
 fn main() {
@@ -15,13 +16,19 @@ fn main() {
         .output()
         .expect("the linker can't be run");
     if !probe.status.success() {
-        println!("cargo:rerun-if-changed={here}/../../src");
+        for input in ["src", "include", "cmake", "CMakeLists.txt"] {
+            println!("cargo:rerun-if-changed={here}/../../{input}");
+        }
         let built = Command::new(format!("{here}/../../packaging/build_library"))
             .arg(&out)
             .status()
             .expect("no libspanclock is installed, and this folder is outside its repository");
         assert!(built.success(), "libspanclock could not be built");
         folder = format!("{out}/whole");
+    }
+    let carried = format!("{here}/native/libspanclock.a");
+    if Path::new(&carried).exists() {
+        println!("cargo:rerun-if-changed={carried}");
     }
     println!("cargo:rustc-link-search=native={folder}");
 }

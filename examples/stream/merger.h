@@ -3,9 +3,9 @@
 // The merger's rules, with no sockets, threads or clock.
 //
 // The stream is final up to the frontier, which follows the lowest watermark of the writers that
-// have joined. No event is late, because only those above the frontier are accepted. None is lost
-// or repeated, because a writer's events are accepted in one session at a time, with no gap, and
-// each session begins by telling it their count.
+// have joined. No event is late, because only those above the last that was released are accepted.
+// None is lost or repeated, because a writer's events are accepted in one session at a time, with
+// no gap, and each session begins by telling it their count.
 
 #include <algorithm>
 #include <map>
@@ -25,6 +25,7 @@ class Merger {
     uint64_t session = 0;  // 0 while it is fenced
     uint64_t accepted = 0;
     spanclk::Time mark;
+    spanclk::Time joined_at;  // it holds the frontier no lower than this
     Steady::time_point rose;  // when `mark` last did
   };
 
@@ -70,13 +71,35 @@ class Merger {
       if (now - member->rose > patience_) member->session = 0;
       return member->session == 0;
     });
-    for (const Member* member : joined_) past = std::min(past, member->mark);
-    frontier_ = std::max(frontier_, past);
+    past_ = past;
+    spanclk::Time frontier = past;
+    for (Member* member : joined_) {
+      member->joined_at = std::min(member->joined_at, past);  // this host's clocks may have jumped
+      frontier = std::min(frontier, std::max(member->mark, member->joined_at));
+    }
+    return release_up_to(std::max(frontier, past - kWidestSpan - patience_));
+  }
 
+  // Once it will hear nothing more, all events are final.
+  std::vector<Event> release_all() { return release_up_to(spanclk::Time::max()); }
+
+ private:
+  // An acknowledgement for each watermark would double the packets.
+  static constexpr auto kAckEvery = 5ms;
+  // If nobody takes the stream, writers are refused before memory runs out.
+  static constexpr size_t kMostHeld = 1 << 22;
+  static constexpr int kUniqueBits = 54;
+  // A sound watermark lags by no more than this, and its way here.
+  static constexpr auto kWidestSpan = 500ms;
+
+  static int64_t slice_of(spanclk::Time time) { return time.time_since_epoch() / 250us; }
+
+  std::vector<Event> release_up_to(spanclk::Time frontier) {
     std::vector<Event> out;
-    for (auto slice = held_.begin(); slice != held_.end() && slice->first <= slice_of(frontier_);) {
+    for (auto slice = held_.begin(); slice != held_.end() && slice->first <= slice_of(frontier);) {
       std::erase_if(slice->second, [&](const Event& event) {
-        if (event.id.time > frontier_) return false;
+        if (event.id.time > frontier) return false;
+        released_ = std::max(released_, event.id.time);
         out.push_back(event);
         return true;
       });
@@ -86,18 +109,9 @@ class Merger {
     return out;
   }
 
- private:
-  // An acknowledgement for each watermark would double the packets.
-  static constexpr auto kAckEvery = 5ms;
-  // If nobody takes the stream, writers are refused before memory runs out.
-  static constexpr size_t kMostHeld = 1 << 22;
-  static constexpr int kUniqueBits = 54;
-
-  static int64_t slice_of(spanclk::Time time) { return time.time_since_epoch() / 250us; }
-
   bool accepts(const Message& message) const {
     if (message.kind != Kind::event) return message.kind == Kind::mark;
-    return message.id.time > frontier_ && message.id.unique >> kUniqueBits == 0 &&
+    return message.id.time > released_ && message.id.unique >> kUniqueBits == 0 &&
            held_count_ < kMostHeld;
   }
 
@@ -107,6 +121,7 @@ class Merger {
     if (member.session == 0) {
       joined_.push_back(&member);
       member.rose = now;  // only here, or repeated hellos could hold the frontier for good
+      member.joined_at = past_;
     }
     member.session = ++sessions_;  // which fences its old connection
     session = {&member, member.session, now};
@@ -118,7 +133,8 @@ class Merger {
   std::unordered_map<uint64_t, Member> members_;
   std::vector<Member*> joined_;
   uint64_t sessions_ = 0;
-  spanclk::Time frontier_;
+  spanclk::Time past_;      // at the last release
+  spanclk::Time released_;  // the highest time in the stream so far
   std::map<int64_t, std::vector<Event>> held_;
   size_t held_count_ = 0;
 };

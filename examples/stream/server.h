@@ -60,6 +60,18 @@ class Server {
     return events;
   }
 
+  // Stops taking events, and gives the rest of the stream. Call no `next` after it.
+  std::vector<Event> finish() {
+    threads_.clear();
+    std::vector<Event> events = merger_.release_all();
+    std::ranges::sort(events, {}, &Event::id);
+    // They should be past, like all the others. But a clock that refuses must not lose them.
+    if (!events.empty())
+      std::ignore = spanclock_wait_past(clock_.handle(),
+                                        events.back().id.time.time_since_epoch().count(), 1s / 1ns);
+    return events;
+  }
+
  private:
   struct Connection : Link {
     using Link::Link;

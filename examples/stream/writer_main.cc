@@ -22,6 +22,13 @@ bool read_some(std::string& text, spanclk::Duration patience) {
   return size > 0;
 }
 
+// Without blanks, a carriage return or a byte order mark.
+std::string_view trimmed(std::string_view line) {
+  if (line.starts_with("\uFEFF")) line.remove_prefix(3);
+  line.remove_prefix(std::min(line.find_first_not_of(" \t\r"), line.size()));
+  return line.substr(0, line.find_last_not_of(" \t\r") + 1);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
@@ -41,7 +48,8 @@ int main(int argc, char** argv) try {
     else
       std::this_thread::sleep_until(next_tick);
     for (size_t end = 0; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1))
-      sender.append(waiting.emplace_back(number<uint64_t>({text.data(), end})));
+      if (const std::string_view line = trimmed({text.data(), end}); !line.empty())
+        sender.append(waiting.emplace_back(number<uint64_t>(line)));
     if (Steady::now() < next_tick) continue;
     next_tick = Steady::now() + Sender::kTickEvery;
     sender.tick();

@@ -86,16 +86,17 @@ public final class JavaTest {
 
   /**
    * A virtual thread takes its last id along to a thread whose ids are behind. Java 17 has none, so
-   * this puts the last id ahead by hand.
+   * this puts the last id ahead by hand, and in another class loader.
    */
   static void aThreadsLastIdBindsAllItsClocksOfOneScope(Clock clock) throws Exception {
     long ahead = clock.nextId().timeNs() + 100_000_000;
-    Class<?> lastId = Class.forName("spanclock.LastId");
-    var in = lastId.getDeclaredMethod("in", Timescale.class);
-    var time = lastId.getDeclaredField("timeNs");
-    in.setAccessible(true);
-    time.setAccessible(true);
-    time.setLong(in.invoke(null, clock.read().timescale()), ahead);
+    var jar = Clock.class.getProtectionDomain().getCodeSource().getLocation();
+    try (var loader = new java.net.URLClassLoader(new java.net.URL[] {jar}, null);
+        var other = (AutoCloseable) loader.loadClass("spanclock.Clock").getMethod("open").invoke(null)) {
+      var lastId = other.getClass().getDeclaredMethod("lastId");
+      lastId.setAccessible(true);
+      ((long[]) lastId.invoke(other))[0] = ahead;
+    }
     try (Clock site = Clock.open(null, "site");
         Clock second = Clock.open(OTHER_PAGE)) {
       Stamp apart = site.nextIdSpan();

@@ -1,5 +1,6 @@
 """The Python package, on the live cluster that run.py starts."""
 
+import _thread
 import asyncio
 import os
 import signal
@@ -11,6 +12,7 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from operator import methodcaller
 from pathlib import Path
 from typing import Callable
 
@@ -251,6 +253,27 @@ class Fake(unittest.TestCase):
             with self.assertRaisesRegex(spanclock.Error, "damaged") as caught:
                 clock.wait_ready()
             self.assertEqual(caught.exception.code, spanclock.Code.BAD_PAGE)
+
+    def test_only_an_id_that_never_reached_the_program_is_ended_for_it(self) -> None:
+        before = signal.signal(signal.SIGINT, signal.default_int_handler)
+        self.addCleanup(signal.signal, signal.SIGINT, before)
+        with spanclock.FakeClock(1000, 5) as clock, spanclock.Writer(clock) as writer:
+            for begin in (writer.begin, writer.begin_span):
+                with self.assertRaises(KeyboardInterrupt):  # no bytecode runs between the two calls
+                    max(map(methodcaller("__call__"), (_thread.interrupt_main, begin)), key=bool)
+            clock.set(2000)
+            self.assertEqual(writer.watermark(), 1994)
+
+            def begin_and_keep_text() -> spanclock.Id:
+                texts.append(str(stamp := writer.begin()))
+                return stamp
+
+            texts: list[str] = []
+            with self.assertRaises(ValueError):
+                print(begin_and_keep_text(), int("no number"))
+            clock.set(3000)
+            self.assertEqual(writer.watermark(), 2004)
+            writer.end(spanclock.Id.from_text(texts[0]))
 
     def test_a_writer_outlives_its_clock_and_refuses_what_is_no_id(self) -> None:
         with spanclock.Writer(spanclock.FakeClock(1000, 5)) as writer:

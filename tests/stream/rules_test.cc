@@ -41,6 +41,38 @@ TEST_F(MergerRules, AWriterThatOnlyJoinsAgainAndAgainDoesNotStopTheStream) {
   EXPECT_EQ(released, 1);
 }
 
+TEST_F(MergerRules, WritersThatJoinInTurnHoldTheStreamForNoLongerThanThePatience) {
+  join();
+  ASSERT_FALSE(refuses(at(Kind::event, kStart)));
+  size_t released = 0;
+  for (uint64_t writer = 0; writer < 12; ++writer) {
+    Merger::Session other;
+    merger.hear(other, {Kind::hello, {}, 100 + writer}, now);
+    released += merger.release(kStart + writer * 10ms, now += 10ms).size();
+  }
+  EXPECT_EQ(released, 1);
+}
+
+TEST_F(MergerRules, AWatermarkThatCreepsDoesNotStopTheStream) {
+  join();
+  ASSERT_FALSE(refuses(at(Kind::event, kStart)));
+  for (int step = 1; step <= 60; ++step) {
+    ASSERT_FALSE(refuses(at(Kind::mark, kStart - 1s + step * 1ns)));
+    EXPECT_EQ(merger.release(kStart + step * 10ms, now += 10ms).size(), step / 60);
+  }
+}
+
+TEST_F(MergerRules, OnlyWhatWasReleasedMakesAnEventLate) {
+  EXPECT_TRUE(merger.release(kStart + 60s, now).empty());
+  join();
+  ASSERT_FALSE(refuses(at(Kind::event, kStart)));
+  EXPECT_TRUE(merger.release(kStart - 1ms, now).empty());
+  EXPECT_TRUE(merger.release(kStart + 1ms, now).empty());
+  ASSERT_FALSE(refuses(at(Kind::mark, kStart)));
+  EXPECT_EQ(merger.release(kStart + 1ms, now).size(), 1);
+  EXPECT_TRUE(refuses(at(Kind::event, kStart)));
+}
+
 TEST_F(MergerRules, GarbageIsNeitherAnEventNorAWatermark) {
   join();
   ASSERT_FALSE(refuses(at(Kind::event, kStart)));

@@ -13,7 +13,6 @@ import enum
 import math
 import os
 import sys
-import time
 import weakref
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
@@ -117,6 +116,9 @@ class Id(NamedTuple):
         return _native.id_from_uuid(uuid.bytes)
 
 
+Id.__bases__ += (_native.IdBase,)  # a NamedTuple's own statement allows no other base
+
+
 class Scope(enum.IntEnum):
     CLUSTER = 0
     REGION = 1
@@ -182,10 +184,10 @@ def _path(path: str | os.PathLike[str] | None) -> bytes | None:
 
 def _slices(timeout: float, longest: float) -> Iterator[int]:
     """Cuts a timeout into at least one piece, in nanoseconds."""
-    left, end = timeout, time.monotonic() + timeout
+    left, end = timeout, _native.monotonic() + timeout
     while True:
         yield int(max(0, min(left, longest)) * 1e9)
-        left = end - time.monotonic()
+        left = end - _native.monotonic()
         if not left > 0:
             return
 

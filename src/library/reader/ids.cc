@@ -1,7 +1,6 @@
 #include "library/reader/ids.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "common/base/check.h"
 #include "platform/os/entropy.h"
@@ -10,38 +9,6 @@
 namespace sc {
 namespace {
 
-// The last times of the timescales that a thread has turned from, as it does if it stamps in
-// several clusters or for the hosts of several sites. It has no destructor, because exit handlers
-// and other destructors take ids too.
-class LastTimes {
- public:
-  // At least the last time that was kept for that timescale, whose place is free again.
-  ClusterTime take(uint64_t scope_key) {
-    auto* const found = std::ranges::find(kept_, scope_key, &Entry::scope_key);
-    return found != kept_.end() ? std::exchange(*found, {}).last : highest_dropped_;
-  }
-
-  void keep(uint64_t scope_key, ClusterTime last) {
-    auto* entry = std::ranges::find(kept_, uint64_t{0}, &Entry::scope_key);
-    if (entry == kept_.end()) {
-      entry = std::ranges::min_element(kept_, {}, &Entry::last);
-      highest_dropped_ = std::max(highest_dropped_, entry->last);
-    }
-    *entry = {scope_key, last};
-  }
-
- private:
-  struct Entry {
-    uint64_t scope_key = 0;
-    ClusterTime last;
-  };
-
-  std::array<Entry, 8> kept_{};
-  ClusterTime highest_dropped_;
-};
-
-constinit thread_local LastTimes last_times;
-
 // The kernel's own generator is copied too, unless the hypervisor tells it of the restore.
 uint64_t draw_unique() {
   return (random_u64() ^ cycles()) % ((uint64_t{1} << kUniqueBits) - SPANCLOCK_LARGEST_BATCH);
@@ -49,12 +16,11 @@ uint64_t draw_unique() {
 
 }  // namespace
 
-constinit thread_local PerScope<IdStream> id_streams;
-
 int renew(IdStream& stream, uint64_t scope_key, uint64_t edition) try {
   const ChecksThrow in_library;
   const NoCancel in_a_read;
   if (scope_key != stream.scope_key) {
+    LastTimes& last_times = thread_state().last_times;
     const ClusterTime last = last_times.take(scope_key);
     if (stream.scope_key != 0) last_times.keep(stream.scope_key, stream.last);
     stream = {.scope_key = scope_key, .last = last};

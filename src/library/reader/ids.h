@@ -10,23 +10,12 @@
 
 #include "library/reader/process_mark.h"
 #include "library/reader/reader.h"
+#include "library/reader/thread_state.h"
 
 namespace sc {
 
 // All that a UUID has room for beside the nanoseconds.
 inline constexpr int kUniqueBits = 54;
-
-// One thread's ids in one timescale.
-struct IdStream {
-  uint64_t scope_key = 0;
-  uint64_t drawn_at = 0;  // the read's edition plus the process's mark
-  uint64_t unique = 0;
-  ClusterTime last;
-};
-
-// Apart for each scope, or the cluster's wide spans would push the ids of a site ahead.
-// The default model of thread-local storage would cost each id a call into the dynamic linker.
-[[gnu::tls_model("initial-exec")]] extern constinit thread_local PerScope<IdStream> id_streams;
 
 [[gnu::noinline]] int renew(IdStream& stream, uint64_t scope_key, uint64_t edition);
 [[gnu::noinline]] int next_fake_id(Reader& reader, Span span, ClusterTime after, spanclock_id& out);
@@ -52,7 +41,7 @@ struct IdStream {
   uint64_t edition = 0;
   if (const int error = reader.read(span, edition); error != SPANCLOCK_OK) [[unlikely]]
     return error;
-  IdStream& stream = id_streams[reader.scope()];
+  IdStream& stream = thread_state().id_streams[reader.scope()];
   if (stream.drawn_at != edition + process_mark() || stream.scope_key != reader.scope_key())
       [[unlikely]] {
     if (reader.fake() != nullptr) {

@@ -143,7 +143,7 @@ int Reader::find_scope() {
 
 int Reader::scopes(ScopesRecord& out) {
   if (fake_) {
-    out = {};
+    out = {.ids = {{kClusterScope}}};
     return SPANCLOCK_OK;
   }
   Loaded loaded;

@@ -3,6 +3,7 @@
 
 #include <jni.h>
 #include <spanclock/spanclock.h>
+#include <stdatomic.h>
 
 /* NOLINTBEGIN(performance-no-int-to-ptr, readability-identifier-naming, misc-use-internal-linkage,
  * misc-unused-parameters): JNI decides the names and the parameters */
@@ -17,6 +18,25 @@ NATIVE(jlong, addressOf, jobject buffer) {
 }
 NATIVE(jstring, strerror, jint error) {
   return (*env)->NewStringUTF(env, spanclock_strerror(error));
+}
+
+/* The dynamic linker gives all copies of this file one object for a unique symbol. */
+__asm__(
+    ".pushsection .bss\n"
+    ".globl spanclock_java_offered\n"
+    ".type spanclock_java_offered, %gnu_unique_object\n"
+    ".size spanclock_java_offered, 8\n"
+    ".balign 8\n"
+    "spanclock_java_offered: .zero 8\n"
+    ".popsection");
+__attribute__((visibility("default"))) extern _Atomic(jobject) spanclock_java_offered;
+
+NATIVE(jobject, firstOffered, jobject offer) {
+  jobject first = NULL;
+  jobject kept = (*env)->NewGlobalRef(env, offer);
+  if (atomic_compare_exchange_strong(&spanclock_java_offered, &first, kept)) return offer;
+  (*env)->DeleteGlobalRef(env, kept);
+  return first;
 }
 
 NATIVE(jint, open, jlong page, jlong scope, jlong out) {

@@ -36,7 +36,7 @@ public final class Clock implements AutoCloseable {
   final Handle handle;
   private final boolean fake;
   /** Null until a thread's first id on this clock. */
-  private final ThreadLocal<LastId> lastIds = new ThreadLocal<>();
+  private final ThreadLocal<long[]> lastIds = new ThreadLocal<>();
   private volatile Waits waits;
 
   Clock(long pointer, boolean fake) {
@@ -72,7 +72,7 @@ public final class Clock implements AutoCloseable {
   }
 
   Id nextIdAbove(long afterNs) {
-    LastId last = lastId();
+    long[] last = lastId();
     Caller caller = handle.enter();
     try {
       return drawId(caller, last, afterNs).id();
@@ -87,7 +87,7 @@ public final class Clock implements AutoCloseable {
   }
 
   Stamp nextIdSpanAbove(long afterNs) {
-    LastId last = lastId();
+    long[] last = lastId();
     Caller caller = handle.enter();
     try {
       Scratch both = drawId(caller, last, afterNs);
@@ -104,14 +104,14 @@ public final class Clock implements AutoCloseable {
   public void nextIds(long[] out) {
     if (out.length % 2 != 0) throw new IllegalArgumentException("an id takes two places");
     if (out.length == 0) return;
-    LastId last = lastId();
+    long[] last = lastId();
     Caller caller = handle.enter();
     try {
       if (out.length == 2) { // handing C the array would cost more than the id
         drawId(caller, last, 0).copyTwoWords(out);
       } else {
-        Native.check(Native.nextIds(handle.pointer, last.timeNs, out, out.length / 2));
-        last.timeNs = out[0];
+        Native.check(Native.nextIds(handle.pointer, last[0], out, out.length / 2));
+        last[0] = out[0];
       }
     } finally {
       caller.uses = Caller.FREE;
@@ -303,20 +303,20 @@ public final class Clock implements AutoCloseable {
     }
   }
 
-  LastId lastId() {
-    LastId last = lastIds.get();
+  long[] lastId() {
+    long[] last = lastIds.get();
     if (last != null) return last;
     // A handle stays with the scope of its first span. Fakes share a timescale, but no ids.
-    last = fake ? new LastId() : LastId.in(read().timescale());
+    last = fake ? new long[1] : LastId.in(read().timescale());
     lastIds.set(last);
     return last;
   }
 
   /** The id, and after it its span. */
-  private Scratch drawId(Caller caller, LastId last, long afterNs) {
-    long above = Math.max(last.timeNs, afterNs);
+  private Scratch drawId(Caller caller, long[] last, long afterNs) {
+    long above = Math.max(last[0], afterNs);
     Scratch id = caller.result(Native.nextId(handle.pointer, above, caller.out.address));
-    last.timeNs = id.word(0);
+    last[0] = id.word(0);
     return id;
   }
 

@@ -7,6 +7,7 @@ final class Handle {
   final long pointer;
   private final LongConsumer free;
   private volatile boolean closed;
+  private boolean freed;
 
   Handle(long pointer, LongConsumer free) {
     this.pointer = pointer;
@@ -25,11 +26,12 @@ final class Handle {
     return closed;
   }
 
-  /** Waits for the calls in progress. */
+  /** Waits for the calls in progress. If it throws, another call finishes its work. */
   synchronized void close() {
-    if (closed) return;
+    if (freed) return;
     closed = true;
     Caller.awaitAll(pointer);
     free.accept(pointer);
+    freed = true;
   }
 }

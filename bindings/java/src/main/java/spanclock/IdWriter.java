@@ -11,6 +11,8 @@ import spanclock.SpanclockException.Reason;
 public final class IdWriter implements AutoCloseable {
   // This follows the library's writer.cc, which has the argument. It is in Java because a second
   // call into C would nearly double the cost of an id.
+  //
+  // Any call may overflow the stack, even that of `unlock`. So a `catch` unlocks by a store.
   private static final int LANES = 64;
   private static final int MOST_IN_A_LANE = 1 << 22;
 
@@ -27,8 +29,10 @@ public final class IdWriter implements AutoCloseable {
 
   /** As {@link Clock#nextId}, and the id holds the watermark back until it is ended. */
   public Id begin() {
-    Id id = clock.nextIdAbove(floorIfOpen());
-    return admit(id.timeNs(), id.unique()) ? id : beginSpan().id();
+    while (true) {
+      Id id = clock.nextIdAbove(floorIfOpen());
+      if (admit(id.timeNs(), id.unique())) return id;
+    }
   }
 
   /** As {@link #begin}, with the span that was read for it. */
@@ -46,8 +50,10 @@ public final class IdWriter implements AutoCloseable {
     lane.lock();
     try {
       if (!lane.remove(id.timeNs(), id.unique())) Native.check(Reason.ARGUMENT.ordinal());
-    } finally {
       lane.unlock();
+    } catch (Throwable error) {
+      lane.state = IdsInFlight.FREE;
+      throw error;
     }
   }
 
@@ -60,8 +66,10 @@ public final class IdWriter implements AutoCloseable {
       lane.lock();
       try {
         mark = Math.min(mark, lane.lowestTimeNs() - 1);
-      } finally {
         lane.unlock();
+      } catch (Throwable error) {
+        lane.state = IdsInFlight.FREE;
+        throw error;
       }
     }
     return mark;
@@ -76,15 +84,20 @@ public final class IdWriter implements AutoCloseable {
   /** False if this thread was held up, and a watermark has passed the id. */
   private boolean admit(long timeNs, long unique) {
     IdsInFlight lane = laneOf(unique);
+    boolean added = false;
     lane.lock();
     try {
-      if (timeNs <= floor.get()) return false;
-      if (lane.size() == MOST_IN_A_LANE) Native.check(Reason.FULL.ordinal());
-      lane.add(timeNs, unique);
-      return true;
-    } finally {
+      if (timeNs > floor.get()) {
+        if (lane.size() == MOST_IN_A_LANE) Native.check(Reason.FULL.ordinal());
+        lane.add(timeNs, unique);
+        added = true;
+      }
       lane.unlock();
+    } catch (Throwable error) {
+      lane.state = IdsInFlight.FREE;
+      if (!added) throw error; // an id in flight must reach the caller, who alone can end it
     }
+    return added;
   }
 
   /** Each thread keeps the unique part of its ids for a while. */

@@ -7,18 +7,20 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * A sorted list of ids. One that ends only gets a mark, until those are over half of the list. Hold
  * its lock for each call. It takes numbers, so that the caller's id need not be on the heap.
+ *
+ * <p>A call may overflow the stack, so a change makes none once it has begun.
  */
 final class IdsInFlight {
   /** A bit of the unique part that no id has. */
   private static final long ENDED = Long.MIN_VALUE;
 
   private static final int FREE_AND_EMPTY = 0;
-  private static final int FREE = 1;
+  static final int FREE = 1;
   private static final int LOCKED = 2;
   private static final AtomicIntegerFieldUpdater<IdsInFlight> STATE =
       AtomicIntegerFieldUpdater.newUpdater(IdsInFlight.class, "state");
 
-  private volatile int state = FREE_AND_EMPTY;
+  volatile int state = FREE_AND_EMPTY;
   /** Two words for each id: its time and its unique part. */
   private long[] words = {};
   /** The first word of the lowest id that has not ended, and the first word that is unused. */
@@ -75,22 +77,18 @@ final class IdsInFlight {
     if (--size == 0) {
       first = end = 0;
     } else if (4 * size < end) {
-      dropEnded();
+      int kept = 0;
+      for (int from = first; from < end; from += 2) {
+        if ((words[from + 1] & ENDED) != 0) continue;
+        words[kept++] = words[from];
+        words[kept++] = words[from + 1];
+      }
+      first = 0;
+      end = kept;
     } else {
-      while (hasEnded(first)) first += 2;
+      while ((words[first + 1] & ENDED) != 0) first += 2;
     }
     return true;
-  }
-
-  private void dropEnded() {
-    int kept = 0;
-    for (int at = first; at < end; at += 2) {
-      if (hasEnded(at)) continue;
-      words[kept++] = words[at];
-      words[kept++] = words[at + 1];
-    }
-    first = 0;
-    end = kept;
   }
 
   private int placeOf(long timeNs, long unique) {
@@ -104,10 +102,6 @@ final class IdsInFlight {
       }
     }
     return low;
-  }
-
-  private boolean hasEnded(int at) {
-    return (words[at + 1] & ENDED) != 0;
   }
 
   private boolean isBelow(int at, long timeNs, long unique) {

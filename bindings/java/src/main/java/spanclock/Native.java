@@ -17,6 +17,9 @@ final class Native {
   static native long addressOf(ByteBuffer buffer);
   static native String strerror(int error);
 
+  /** The object of the first such call in this JVM, through any class loader. */
+  static native <T> T firstOffered(T offer);
+
   static native int open(long page, long scope, long out);
   static native void close(long clock);
   static native int now(long clock, long out);

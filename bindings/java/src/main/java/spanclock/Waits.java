@@ -70,9 +70,8 @@ final class Waits {
 
   /** Closes the queue. Its thread then fails the waits that are left, and exits. */
   synchronized void end(RuntimeException why) {
-    if (hasEnded()) return;
-    whyEnded = why;
-    Native.queueShutdown(queue.pointer);
+    if (!hasEnded()) whyEnded = why;
+    if (!queue.isClosed()) Native.queueShutdown(queue.pointer);
     queue.close();
   }
 
