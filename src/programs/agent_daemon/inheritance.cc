@@ -37,6 +37,15 @@ std::optional<Doubt> open_doubt(const DoubtfulWindow& window, const Doubt& noted
   return noted.until == kNoEnd ? noted : Doubt{window.from, kNoEnd};
 }
 
+// An agent of 0.5.0 took servers of 0.4.0 for ones whose scopes have their own steerers. Only the
+// real thing names a scope's servers, or gives it an era of its own.
+bool shows_own_scopes(const PageContents& left, const HostMemory& memory) {
+  return memory.home_servers != ScopeServers{} ||
+         std::ranges::any_of(left.slots.all, [&](const DelayedSlot& one) {
+           return one.slot.era.id != 0 && one.slot.era != left.slot.era;
+         });
+}
+
 DoubtBook book_in(const PageContents& left, Scope scope, bool tested, uint64_t boot) {
   const Slot& slot = left.slots[scope].slot;
   DoubtList list = left.doubts[scope];
@@ -78,6 +87,7 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
     untested.since[scope] = in_scope({1, untested.since.cluster(), {}}, scope).from;
   }
   if (left.scope_memory) Decoder{*left.scope_memory}(ScopeNotes{&report, &memory, &untested});
+  memory.own_scopes &= shows_own_scopes(left, memory);
   if (report.untested) inheritance.untested = untested;
   inheritance.published.wall_steps = left.wall_steps;
   // By name, since a site with no server has no id on the page.

@@ -72,6 +72,7 @@ void Trust::note_layout(const HostReply& reply) {
 }
 
 Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
+  if (!memory_.own_scopes) reply.own_scopes = reply.proves_own_scopes();
   if (reply.own_scopes) note_layout(reply);
   if (is_stray(reply)) {
     reply = what_a_stray_may_say(reply, asked);
