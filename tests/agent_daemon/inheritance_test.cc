@@ -87,6 +87,13 @@ TEST(Inheritance, ASiteWithItsOwnSteererKeepsItsEraAndItsWindowWithoutClusterTim
   EXPECT_EQ(got.open_doubts[Scope::site].value_or(Doubt{}).jump, 1s);
 }
 
+TEST(Inheritance, OwnScopesThatNoServerHasShownAreDropped) {
+  const AgentNotes notes{.cluster = kCluster};
+  const PageContents left{.notes = encode(notes),
+                          .scope_memory = scope_memory_of(notes.report, {.own_scopes = true})};
+  EXPECT_FALSE(inherit(left, kCluster, kSite, 0).value().published.memory.own_scopes);
+}
+
 TEST(AgentNotes, TheLargestFitThePage) {
   AgentNotes notes;
   notes.report.region.resize(kLongestName);

@@ -279,6 +279,71 @@ TEST_F(Remote, AnIdleReaderDoesNotBelieveOneServerOfASiteThatHasGrown) {
   EXPECT_FALSE(read().value().unmasked);
 }
 
+TEST_F(Remote, ARosterThatIsNotSavedUnmasksNoSite) {
+  roster->settings.unmasked_sites = {"a"};
+  down = {1, 2, 3};
+  changes = {5, 4};
+  EXPECT_FALSE(read());
+  changes = {5, 5};
+  EXPECT_TRUE(read());
+}
+
+TEST_F(Remote, ARosterThatWasLostYieldsToTheNextSteerers) {
+  const auto lasting = std::make_shared<Roster>(*roster);
+  lasting->settings.regions = {{"north", {"a", "b"}}};
+  ++roster->version;
+  changes = {5, 4, 7};
+  open("a", {0}, "north");
+  EXPECT_FALSE(read());
+  roster = lasting;
+  changes = {4, 4, 8};
+  EXPECT_TRUE(read());
+  EXPECT_EQ(silences, 0);
+}
+
+// The first server is cut off from the others, and has missed their last change.
+class StaleSeed : public Remote {
+ public:
+  StaleSeed() {
+    stray_roster = std::make_shared<Roster>(*roster);
+    stray_roster->settings.unmasked_sites = {"a"};
+    ++roster->version;
+    alter = [this](Service& service) {
+      service.era.id = 5;
+      if (service.roster == stray_roster) service.outage = {Outage::Cause::no_steerer};
+    };
+    open("a");
+  }
+};
+
+TEST_F(StaleSeed, IsNotBelievedAloneWhileOthersAnswer) {
+  error = 2s;
+  EXPECT_FALSE(read().value().unmasked);
+}
+
+TEST_F(StaleSeed, DeniesNoScopeWhileOthersAnswer) {
+  roster->settings.regions = {{"north", {"a", "b"}}};
+  stray_roster->settings.unmasked_sites = {};
+  open("a", {0}, "north");
+  EXPECT_TRUE(read());
+}
+
+TEST_F(StaleSeed, DelaysOnlyOneReadOfAReaderThatIsCutOffToo) {
+  cut_off = {1, 2, 3};
+  EXPECT_TRUE(read().value().unmasked);
+  EXPECT_GT(silences, 0);
+  EXPECT_TRUE(read().value().unmasked);
+  EXPECT_EQ(silences, 0);
+}
+
+TEST_F(Remote, ALowerEraIsTakenOnceNoSpanOfTheLastCanBeRead) {
+  EXPECT_TRUE(read());
+  alter = [](Service& service) { service.era.id = 4; };
+  EXPECT_FALSE(read());
+  time += 1h;
+  EXPECT_EQ(read().value().era.id, 4);
+}
+
 TEST_F(Remote, HomeGivesItsScopesWhileAnotherSiteStandsIn) {
   roster->settings.regions = {{"east", {"a"}}};
   for (const char* scope : {"site", "east"}) {

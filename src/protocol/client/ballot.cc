@@ -35,8 +35,34 @@ bool apart(const std::optional<Estimate>& a, const std::optional<Estimate>& b, c
 }
 
 Edition Edition::of(const HostReply& reply, const Directory& directory) {
-  return {directory.site,         reply.roster_version,       reply.changes.held, directory.anchors,
-          directory.site_servers, directory.sources_needed(), directory.floor};
+  return {.site = directory.site,
+          .roster_version = reply.roster_version,
+          .changes = reply.changes.held,
+          .anchors = directory.anchors,
+          .site_servers = directory.site_servers,
+          .unmasked = directory.unmasked,
+          .declared_floor = directory.floor,
+          .epoch = reply.changes.epoch,
+          .saved = reply.roster_saved()};
+}
+
+bool Edition::precedes_roster_of(const HostReply& reply) const {
+  if (reply.changes.saved > changes) return true;
+  if (reply.roster_version > roster_version)
+    return reply.roster_saved() || reply.changes.epoch >= epoch;
+  return reply.roster_version < roster_version && !saved && reply.changes.epoch > epoch;
+}
+
+void Edition::hear(const HostReply& reply) {
+  // A later roster may have a lower floor, or no longer believe one server. So neither is relied on
+  // until its directory has come.
+  if (precedes_roster_of(reply)) {
+    declared_floor = 0ns;
+    unmasked = false;
+  } else if (reply.roster_version == roster_version) {
+    epoch = std::max(epoch, reply.changes.epoch);
+    saved |= reply.roster_saved();
+  }
 }
 
 uint64_t Ballot::ask(VoterId who, LocalTime now, uint64_t random) {
@@ -63,22 +89,17 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   const bool stray = trust_.is_stray(reply);
   Receipt receipt{.verdict = trust_.admit(reply, asked ? asked->server : 0, received),
                   .stray = stray && reply.own_scopes};
-  // A later roster may have a lower floor, or no longer believe one server. So neither is relied on
-  // until its directory has come.
-  for (Edition* edition : {&home_, &away_}) {
-    if (!edition->precedes_roster_of(reply)) continue;
-    edition->floor = 0ns;
-    edition->sources_needed = 2;
-  }
+  home_.hear(reply);
+  away_.hear(reply);
   // The directory comes first, since it may change the server, the scope or the floor.
   const Staying staying = choose();
   if (const auto& directory = reply.directory) {
     receipt.listed = staying.has_value();
     if (staying) adopt(reply, *directory, *staying);
-    if (!directory->servers.empty())
+    if (!directory->servers.empty() && reply.roster_saved())
       trust_.on_floor({directory->site, directory->floor, reply.roster_version});
     if (staying && directory->site == site_) trust_.compare(*directory, seeds);
-    if (reply.roster_version >= home_.roster_version || home_.precedes_roster_of(reply))
+    if (reply.roster_version == home_.roster_version || home_.precedes_roster_of(reply))
       trust_.on_newest(*directory);
   }
   receipt.verdict = trust_.admit_scopes(reply, receipt.verdict, scopes_, received);
@@ -87,7 +108,7 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   if (voter != nullptr && reply.server == voter->who.server) {
     const Edition& its = edition(voter->who.site);
     receipt.floor_disproved =
-        trust_.disproves({its.site, its.floor, its.roster_version}, reply, voter->sent, received);
+        trust_.disproves({its.site, its.floor(), its.roster_version}, reply, voter->sent, received);
   }
   // An answer is kept by the kind of its scope, so one region's could pass for another's.
   receipt.revised = before != std::pair{trust_.revision(), scopes_};
@@ -97,6 +118,8 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   std::erase_if(votes_, [&](const Vote& vote) { return vote.who == voter->who; });
   receipt.who = voter->who;
   receipt.usable = receipt.verdict == Verdict::used && trust_.ready();
+  if (!trust_.vouched() && edition(voter->who.site).gives_credit())
+    receipt.doubts_roster = std::exchange(receipt.usable, false);
   if (receipt.usable) cast(*voter, reply, received, receipt);
   return receipt;
 }
@@ -105,10 +128,15 @@ void Ballot::adopt(const HostReply& reply, const Directory& directory,
                    const std::vector<ServerId>& staying) {
   Edition& own = directory.site == site_ ? home_ : away_;
   const Edition old = std::exchange(own, Edition::of(reply, directory));
+  const bool same_roster = old.roster_version == own.roster_version;
+  if (same_roster) {
+    own.epoch = std::max(own.epoch, old.epoch);
+    own.saved |= old.saved;
+  }
   // A directory may list only some of a site, but one of another roster vouches for no more.
   dismiss([&](VoterId who) {
-    const bool member = old.roster_version == own.roster_version ||
-                        std::ranges::count(directory.servers, who.server, &ListedServer::id) > 0;
+    const bool member =
+        same_roster || std::ranges::count(directory.servers, who.server, &ListedServer::id) > 0;
     return who.site == old.site && !(who.site == own.site && member && has(staying, who.server));
   });
   voters_.reserve(directory.servers.size());
@@ -130,7 +158,7 @@ void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received
   if (!reading_ && received < voter.sent) return;
   // A wait in the server's queue can hide from Trust that the packets beat the floor. Only that
   // server vouches for the wait, so the floor is left out of this exchange alone.
-  const Duration floor = trust_.floor(edition(voter.who.site).floor);
+  const Duration floor = trust_.floor(edition(voter.who.site).floor());
   const Duration flight = rates.real_per_tick.most(received - voter.sent) -
                           rates.real_per_tick.least(Duration{reply.queued_ns});
   if (!beats_floor(flight, floor, kReadFloorTolerance)) receipt.floor = floor;
@@ -211,7 +239,7 @@ Span Ballot::read(const Agreed& result) const {
 std::optional<Agreed> Ballot::result(SiteId site) const {
   auto cast = votes(site);
   const auto count = std::ranges::distance(cast);
-  if (std::cmp_less(count, edition(site).sources_needed)) return std::nullopt;
+  if (std::cmp_less(count, edition(site).sources_needed())) return std::nullopt;
   News second;
   for (const Scope scope : kScopes) {
     std::array<Estimate, 2 * kListedServers> times;  // those listed, and those that stayed

@@ -7,7 +7,7 @@
 // 3. no other era, saved change, scope, disproved floor or jump of the counter has come since.
 //
 // A server has one vote. Each edge is the second best among those of one site, since each site may
-// have a liar of its own. One vote is enough only in a site that is declared unmasked.
+// have a liar of its own. One vote is enough only in a site that a saved roster declares unmasked.
 //
 // Callers choose which directories to take, whom to ask and when rounds end. No such choice can
 // make a wrong `Agreed`.
@@ -52,13 +52,20 @@ struct Edition {
   uint64_t changes = 0;  // that its server held
   uint32_t anchors = 0;
   uint32_t site_servers = 0;
-  size_t sources_needed = 2;
-  Duration floor{};
+  bool unmasked = false;
+  Duration declared_floor{};
+  Epoch epoch = 0;     // the latest in which a server has held this roster
+  bool saved = false;  // some server has said so
 
   static Edition of(const HostReply& reply, const Directory& directory);
-  bool precedes_roster_of(const HostReply& reply) const {
-    return reply.changes.saved > changes || reply.roster_version > roster_version;
-  }
+  // A roster that is not saved may yet be lost, so what it declares doesn't count.
+  size_t sources_needed() const { return unmasked && saved ? 1 : 2; }
+  Duration floor() const { return saved ? declared_floor : 0ns; }
+  bool gives_credit() const { return sources_needed() == 1 || floor() > 0ns; }
+  // Versions rise, except that a later steerer may lack a change that was never saved.
+  bool precedes_roster_of(const HostReply& reply) const;
+  // Learns from any reply whether this roster is saved, or has been followed by another.
+  void hear(const HostReply& reply);
 };
 
 struct VoterId {
@@ -83,6 +90,7 @@ class Ballot {
     bool usable = false;   // it has voted, unless no sound clocks could have given it
     bool revised = false;  // earlier votes were discarded
     bool listed = false;   // its directory was taken
+    bool doubts_roster = false;     // it would have voted, but for Trust's rule 5
     bool floor_disproved = false;   // just now
     std::optional<Duration> floor;  // that its vote rests on; none if this exchange beat it
   };

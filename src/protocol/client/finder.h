@@ -73,6 +73,9 @@ class Finder {
   // Takes an authentic reply. Nothing if it is late, a duplicate or a replay.
   std::optional<Heard> hear(HostReply& reply, LocalTime received, std::span<const Address> seeds);
 
+  // Has the next round ask every server that the host knows of for its roster.
+  void canvass(std::span<const Address> seeds);
+
   // As in Pool, for both.
   void forget();
   void drop_samples(const Ballot* but = nullptr);
@@ -87,6 +90,7 @@ class Finder {
   bool has_moved(const HostReply& reply, const Directory& directory) const;
   Staying take_directory(const HostReply& reply, const Directory& directory, LocalTime received,
                          Heard& heard);
+  void follow_editions();
   void note_editions(const HostReply& reply, std::optional<VoterId> asked);
   std::optional<Address> note_need(const HostReply& reply);
   Duration handicap(const HostReply& reply, const Directory& directory) const;

@@ -1,6 +1,7 @@
 #include "protocol/client/trust.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace sc {
@@ -20,6 +21,11 @@ bool passed(Duration length, LocalTime since, LocalTime now) {
 }
 
 }  // namespace
+
+Duration span_life(const Era& era) {
+  const double ppm = std::max(drift_bound_ppm(era.oscillator_ppm, era.slew_ppm), 1.0);
+  return std::max<Duration>(std::chrono::duration_cast<Duration>(era.refuse * 1e6 / ppm), 5s);
+}
 
 void Trust::resume(const HostMemory& memory, const PerScope<Era>& eras,
                    const PerScope<ScopeId>& ids, LocalTime now) {
@@ -76,30 +82,38 @@ Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
   if (reply.own_scopes) note_layout(reply);
   if (is_stray(reply)) {
     reply = what_a_stray_may_say(reply, asked);
+    stray_voted_ |= reply.gives_time();
     return Verdict::not_member;
   }
   confirmed_ = now;
+  stray_voted_ = false;
+  if (reply.in_touch()) {
+    vouched_ = true;
+    if (std::erase_if(strangers_, std::mem_fn(&Stranger::listed)) > 0) check_ready();
+  }
   revision_ += reply.changes.saved > memory_.saved_changes ? 1 : 0;
   memory_.saved_changes = std::max(memory_.saved_changes, reply.changes.saved);
   memory_.heard.add({reply.changes.saved, reply.offer == Offer::time ? reply.changes.epoch : 0});
   memory_.own_scopes |= reply.own_scopes;
   // Another server may have taken over the address, and must not get a second vote.
-  if (asked == 0 || reply.server == asked) return admit_cluster(reply);
+  if (asked == 0 || reply.server == asked) return admit_cluster(reply, now);
   reply.own_scopes = false;
   return Verdict::not_member;
 }
 
-Verdict Trust::admit_cluster(const HostReply& reply) {
+Verdict Trust::admit_cluster(const HostReply& reply, LocalTime now) {
   if (reply.offer == Offer::not_member) return Verdict::not_member;
   if (reply.offer == Offer::no_time) return Verdict::no_time;
   // An era that began on old disks ends when a server turns up with a change that they lacked.
   const bool era_strayed = memory_.era == era().id && memory_.era_changes < reply.changes.saved;
-  if (reply.era.id < era().id && !era_strayed) return Verdict::old_era;
+  const bool expired = !era_given_.cluster() && reply.readable();
+  if (reply.era.id < era().id && !era_strayed && !expired) return Verdict::old_era;
   if (reply.era.id != era().id) {
     memory_.own_scopes = reply.own_scopes;
     if (!reply.own_scopes || era().id > reply.era.id) eras_ = {};
     enter(Scope::cluster, reply.era);
   }
+  era_given_.cluster() = now;
   memory_.era = reply.era.id;
   memory_.era_changes = reply.changes.held;
   return Verdict::used;
@@ -138,6 +152,9 @@ void Trust::enter(Scope scope, const Era& era) {
 }
 
 void Trust::expire(LocalTime now, Duration after) {
+  // A stray's answer may be what made the host drop its spans, while others still read theirs.
+  if (stray_voted_) after = std::max(after, span_life(era()));
+  expire_era(Scope::cluster, now, after);
   if (memory_.saved_changes == 0 || !passed(after, confirmed_, now)) return;
   memory_.saved_changes = 0;
   ask_seeds_again();
@@ -145,7 +162,8 @@ void Trust::expire(LocalTime now, Duration after) {
 
 void Trust::expire_era(Scope scope, LocalTime now, Duration after) {
   auto& given = era_given_[scope];
-  if (memory_.own_scopes && given && passed(after, *given, now)) given.reset();
+  const bool has_own = scope == Scope::cluster || memory_.own_scopes;
+  if (has_own && given && passed(after, *given, now)) given.reset();
 }
 
 void Trust::compare(const Directory& directory, std::span<const Address> seeds) {
@@ -155,17 +173,33 @@ void Trust::compare(const Directory& directory, std::span<const Address> seeds) 
         std::ranges::count(directory.contacts, seed) > 0) {
       continue;
     }
-    const auto known = std::ranges::find(
-        before, seed, [](const Stranger& stranger) { return stranger.inquiry.to; });
+    const auto known = std::ranges::find(before, seed, &Stranger::address);
     strangers_.push_back(known != before.end() ? *known : Stranger{{seed}});
+    strangers_.back().listed = false;
+  }
+  for (const Stranger& one : before) {
+    if (one.listed && std::ranges::count(strangers_, one.address(), &Stranger::address) == 0)
+      strangers_.push_back(one);
   }
   compared_ = true;
   listed_servers_ = directory.home_servers.site;
   check_ready();
 }
 
+void Trust::canvass(std::span<const Address> servers) {
+  for (const Address& address : servers) {
+    if (std::ranges::count(strangers_, address, &Stranger::address) == 0)
+      strangers_.push_back({.inquiry = {address}, .listed = true});
+  }
+  for (Stranger& stranger : strangers_) stranger.ask_again();
+  vouched_ = true;
+  tries_ = 0;
+  ready_ = strangers_.empty();
+}
+
 void Trust::check_ready() {
-  ready_ = ready_ || (compared_ && std::ranges::all_of(strangers_, &Stranger::answered));
+  const auto done = [](const Stranger& one) { return one.answered || one.silent; };
+  ready_ = ready_ || (compared_ && std::ranges::all_of(strangers_, done));
 }
 
 std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
@@ -178,11 +212,13 @@ std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
   inquired_ = now;
   if (ready_) {
     Stranger& next = strangers_[tries_++ % strangers_.size()];
-    next = {{next.inquiry.to, random() | 1}};
+    next.ask_again();
+    next.inquiry.nonce = random() | 1;
     return {next.inquiry};
   }
   ready_ = ++tries_ > kTries;
-  for (auto& [inquiry, answered] : strangers_) {
+  for (auto& [inquiry, answered, listed, silent] : strangers_) {
+    if (ready_) silent = !answered;
     if (answered || ready_) continue;
     // A nonce lasts through the tries, so that a far seed isn't outrun by them.
     if (inquiry.nonce == 0) inquiry.nonce = random() | 1;
@@ -195,13 +231,14 @@ bool Trust::take_inquiry(uint64_t nonce) {
   const auto found = std::ranges::find(
       strangers_, nonce, [](const Stranger& stranger) { return stranger.inquiry.nonce; });
   if (nonce == 0 || found == strangers_.end()) return false;
-  *found = {{found->inquiry.to}, true};
+  *found = {.inquiry = {found->inquiry.to}, .answered = true, .listed = found->listed};
   check_ready();
   return true;
 }
 
 void Trust::ask_seeds_again() {
-  for (Stranger& stranger : strangers_) stranger = {{stranger.inquiry.to}};
+  for (Stranger& stranger : strangers_)
+    stranger = {.inquiry = {stranger.inquiry.to}, .listed = stranger.listed};
   tries_ = 0;
   ready_ = false;
   check_ready();

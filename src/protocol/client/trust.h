@@ -4,10 +4,13 @@
 //
 // 1. its server holds every change of the roster that any server has called saved. One that doesn't
 //    is a stray: cut off, or on a disk that has gone back;
-// 2. it is in the latest era, unless that era came from strays;
+// 2. it is in the latest era, unless that era came from strays or has expired;
 // 3. the seeds outside the roster have had their say, since a stray's roster omits the servers that
-//    would expose it; and
-// 4. it is not narrowed by a floor that the host's own round trips have disproved.
+//    would expose it;
+// 4. it is not narrowed by a floor that the host's own round trips have disproved; and
+// 5. if it rests on a floor, or is to be believed alone, the roster is vouched for. A server with
+// no
+//    steerer can't do that, since it may have missed the withdrawal. All others are then asked.
 //
 // Where scopes have their own steerers, the first two rules go by scope. A stray that a directory
 // lists still gives its region's and its site's time, if its own roster gives that scope the same
@@ -57,6 +60,9 @@ struct Inquiry {
   Listing listing = Listing::hosts_site;
 };
 
+// How long a host's span stays readable without a sync. Remote reads remember strays as long.
+Duration span_life(const Era& era);
+
 // Times are the caller's own. A wrong clock changes only how long it waits for the silent.
 class Trust {
  public:
@@ -70,18 +76,27 @@ class Trust {
   void resume(const HostMemory& memory, const PerScope<Era>& eras, const PerScope<ScopeId>& ids,
               LocalTime now);
   // Forgets the saved changes if no server that holds them has replied for `after`, or a cluster
-  // that was restored whole would never be believed. No span from before may still be readable.
+  // that was restored whole would never be believed. The cluster's era expires likewise. No span
+  // from before may still be readable.
   void expire(LocalTime now, Duration after);
-  // Lets an era of any number follow a site's or region's, if no server has given that one for
+  // Lets an era of any number follow a scope's, if no server has given that one for
   // `after`: servers that have lost their disks may not know it. No span of it may be readable.
   void expire_era(Scope scope, LocalTime now, Duration after);
 
   // Rule 3. Until this holds, no time may be taken.
   bool ready() const { return ready_; }
-  // The seeds outside the roster that are to be asked now: all at first, and later one at a time.
+  // Those that rules 3 and 5 ask now: all at first, and later one at a time.
   std::vector<Inquiry> inquiries(LocalTime now, Random& random);
   // Holds time back until they have all been asked again.
   void ask_seeds_again();
+
+  // Rule 5: a server that has a steerer has replied, or all have been asked.
+  bool vouched() const { return vouched_; }
+  // For a reader that has not been listening.
+  void doubt_roster() { vouched_ = false; }
+  // Holds time back until these have had their say, or one that has a steerer. It doesn't wait for
+  // those that were silent the last time.
+  void canvass(std::span<const Address> servers);
 
   // Answers have caught the host's clocks at a fault, which may explain the beats that are on
   // trial.
@@ -97,6 +112,14 @@ class Trust {
   struct Stranger {
     Inquiry inquiry;  // nonce 0: none is in flight
     bool answered = false;
+    bool listed = false;  // it is in the roster, and asked only for rule 5
+    bool silent = false;  // through all tries, and since
+
+    Address address() const { return inquiry.to; }
+    void ask_again() {
+      inquiry.nonce = 0;
+      answered = false;
+    }
   };
   struct Floor {
     ListedFloor listed;  // when it was first beaten
@@ -120,7 +143,7 @@ class Trust {
   // A directory puts the host in these. It forgets the era of any that it has left.
   void on_scopes(const PerScope<ScopeId>& scopes);
   HostReply what_a_stray_may_say(const HostReply& reply, ServerId asked) const;
-  Verdict admit_cluster(const HostReply& reply);
+  Verdict admit_cluster(const HostReply& reply, LocalTime now);
   void enter(Scope scope, const Era& era);
   // `directory` lists the host's own site, and is the one in use.
   void compare(const Directory& directory, std::span<const Address> seeds);
@@ -151,6 +174,8 @@ class Trust {
   uint32_t tries_ = 0;
   bool ready_ = false;
   bool compared_ = false;
+  bool vouched_ = false;
+  bool stray_voted_ = false;  // since `confirmed_`
 };
 
 }  // namespace sc
