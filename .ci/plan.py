@@ -54,6 +54,14 @@ def lint() -> list[Check]:
             *(Check(f"lint/{file}", [".ci/lint", "--only-tidy", file]) for file in sorted(files))]
 
 
+def upgrades() -> list[Check]:
+    runs = {"stored": ["stored", "build"]}
+    for old, level in (("0.5.0", "3"), ("0.4.0", "3"), ("0.4.0", "4")):
+        runs[f"from-{old}-to-level-{level}"] = ["rolling", f"build-ci/{old}/build", "build", level]
+    return [Check(f"upgrade/{name}", shell_function("upgrade", 4, *words), 4, realtime=True)
+            for name, words in runs.items()]
+
+
 def models() -> list[Check]:
     return [Check(f"model/{part}", ["spec/check", part], timeout_s=3600)
             for part in ("quorum", "sources", "eras", "credit", "tokens", "voters", "scope_eras",
@@ -110,7 +118,7 @@ SETUP = [
 STAGES = [
     script("install", ["build_releases"]),
     script("kubernetes", ["case_tools"]),
-    script("upgrade", ["build_releases"]),
+    Stage("upgrade", ["build", "build_releases"], upgrades),
     script("prometheus", ["case_tools"]),
     script("chrony", ["case_tools"]),
     script("pages", []),

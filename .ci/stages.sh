@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # The commands of CI's stages. .ci/plan.py says when each runs, and has those made of many checks.
 
-last_release=0.4.0 last_release_commit=2d9f6db
+last_release=0.5.0
 tools=$PWD/build-ci/tools
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
@@ -45,24 +45,24 @@ stage_build_fuzz() {
 
 stage_build_planted() { tests/planted/run.py build; }
 
-# The last release, from the history. Its package is made last, so with it the rest is there too.
-stage_build_releases() {
-  local folder=build-ci/$last_release
-  compgen -G "$folder/build/spanclock_${last_release}_*.deb" && return
-  mkdir -p $folder/source
-  git archive $last_release_commit | tar -xC $folder/source
-  cmake -S $folder/source -B $folder/build -G Ninja -DSPANCLOCK_TESTS=OFF
-  compile $folder/build
-  cpack --config $folder/build/package/spanclock.cpack -B $folder/build
+# build_release VERSION COMMIT: its package is made last, so with it the rest is there too.
+build_release() {
+  local folder=build-ci/$1
+  compgen -G "$folder/build/spanclock_$1_*.deb" && return
+  mkdir -p "$folder/source"
+  git archive "$2" | tar -xC "$folder/source"
+  cmake -S "$folder/source" -B "$folder/build" -G Ninja -DSPANCLOCK_TESTS=OFF
+  compile "$folder/build"
+  cpack --config "$folder/build/package/spanclock.cpack" -B "$folder/build"
 }
 
-stage_upgrade() {
-  local status=0
-  export PYTHONPATH=tests/monitor:tests/support
-  tests/upgrade/stored.py build || status=1
-  tests/upgrade/rolling.py build-ci/$last_release/build build
-  return $status
+stage_build_releases() {
+  build_release 0.4.0 2d9f6db
+  build_release $last_release 1dc72ef2
 }
+
+# stage_upgrade SCRIPT ARGUMENT...
+stage_upgrade() { PYTHONPATH=tests/monitor:tests/support "tests/upgrade/$1.py" "${@:2}"; }
 
 # unpack PACKAGE: into $tools. Installing would start Prometheus, or let chronyd set the clock.
 unpack() {

@@ -68,7 +68,7 @@ TEST_P(Release, FilesFromInitOpen) {
                  .floors = {{"east", "west", 0ns}},
                  .feature_level = 1};
   if (std::string_view(GetParam()) >= "0.3.0") {
-    given.feature_level = 2;
+    given.feature_level = std::string_view(GetParam()) >= "0.5.0" ? 3 : 2;
     given.unmasked_sites = {"west"};
   }
   EXPECT_EQ(store.roster()->settings, given);
@@ -126,8 +126,10 @@ TEST_P(Release, AnIntactDiskThatCannotBeDecodedIsAnErrorAndNoEmptyDisk) {
   EXPECT_FALSE(out.note || out.save);
 }
 
-INSTANTIATE_TEST_SUITE_P(Samples, Release, testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0"));
-INSTANTIATE_TEST_SUITE_P(Samples, ReleaseWithNotes, testing::Values("0.2.0", "0.3.0", "0.4.0"));
+INSTANTIATE_TEST_SUITE_P(Samples, Release,
+                         testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"));
+INSTANTIATE_TEST_SUITE_P(Samples, ReleaseWithNotes,
+                         testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0"));
 
 }  // namespace
 }  // namespace sc::test

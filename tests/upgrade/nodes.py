@@ -164,10 +164,11 @@ class Nodes:
                 reads.setdefault(scope, []).extend(rows)
 
 
-def raise_level(nodes: Nodes, release: Path, unmasked: list[str]) -> int:
-    """To the one that the servers offer, which it returns. The same sites stay unmasked."""
+def raise_level(nodes: Nodes, release: Path, unmasked: list[str], level: int = 0) -> None:
+    """By default, to the one that the servers offer. The same sites stay unmasked."""
     before = nodes.ask(release, "status")
-    (level,) = {member["feature_level"] for member in before["members"]}
+    (offered,) = {member["feature_level"] for member in before["members"]}
+    level = level or offered
     expect(before["settings"]["feature_level"] < level, "the servers offer a higher level")
     nodes.ask(release, "settings", "set", "--feature-level", str(level))
     nodes.await_health(release)
@@ -177,7 +178,6 @@ def raise_level(nodes: Nodes, release: Path, unmasked: list[str]) -> int:
     for status in (before, after):
         expect([site["name"] for site in status["sites"] if site["unmasked"]] == unmasked,
                f"{unmasked} are unmasked")
-    return int(level)
 
 
 def expect_refusal(nodes: Nodes, release: Path, words: str, *arguments: str) -> None:

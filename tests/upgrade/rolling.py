@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""rolling.py OLD_BUILD BUILD: upgrades and rolls back one node at a time, under load, and then
-raises the feature level."""
+"""rolling.py OLD_BUILD BUILD LEVEL: upgrades and rolls back one node at a time, under load, and
+ends at that feature level."""
 
 import shutil
 import subprocess
@@ -14,6 +14,8 @@ from nodes import (Nodes, Reads, eventually, expect_kept, expect_refusal, judge,
 from utc_reference import stand_in_for_chronyd
 
 OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
+LEVEL = int(sys.argv[3])
+OWN_SCOPES_LEVEL = 4
 REGION = "north"
 
 
@@ -72,15 +74,16 @@ def roll(nodes: Nodes, release: Path, names: list[str]) -> None:
 
 def change_while_mixed(nodes: Nodes) -> None:
     """Each release steers a change that the other's command asks for."""
-    higher = str(nodes.ask(OLD, "settings", "show")["feature_level"] + 1)
+    offered = {member["feature_level"] for member in nodes.ask(THIS, "status")["members"]}
     for steerer, asker, poll_ms in (("s1", OLD, 12), ("s3", THIS, 10)):
         nodes.ask(asker, "steer", "transfer", steerer)
         nodes.ask(asker, "settings", "set", "--poll-ms", str(poll_ms))
         for release in (OLD, THIS):
             expect(nodes.ask(release, "settings", "show")["host_poll_ns"] == poll_ms * 10**6,
                    "both releases show the change")
-        expect_refusal(nodes, THIS, "upgrade it first",
-                       "settings", "set", "--feature-level", higher)
+        if len(offered) > 1:
+            expect_refusal(nodes, THIS, "upgrade it first",
+                           "settings", "set", "--feature-level", str(min(offered) + 1))
 
 
 def roll_back_too_late(nodes: Nodes, name: str, lone_in: str | None) -> None:
@@ -123,16 +126,18 @@ def upgrade(servers: int, sites_of_one: list[str]) -> None:
             roll(nodes, OLD, first + others)
             roll(nodes, THIS, others + first)
             expect_kept(before, nodes.ask(THIS, "status"))
-            level = raise_level(nodes, THIS, sites_of_one)
-            expect_refusal(nodes, OLD, "upgrade it", "settings", "set", "--poll-ms", "20")
-            roll_back_too_late(nodes, "s2", "b" if "b" in sites_of_one else None)
+            if before["settings"]["feature_level"] < LEVEL:
+                raise_level(nodes, THIS, sites_of_one, LEVEL)
+                expect_refusal(nodes, OLD, "upgrade it", "settings", "set", "--poll-ms", "20")
+            if LEVEL == OWN_SCOPES_LEVEL:
+                roll_back_too_late(nodes, "s2", "b" if "b" in sites_of_one else None)
             new_stamp = str(nodes.stamp(THIS))
         expect(nodes.ask(THIS, "status")["era"] == before["era"], "the era goes on")
         expect(run(THIS, "utc", "convert", "--log", nodes.folder / "archive", old_stamp) == old_utc,
                "an archived log gives the same UTC as before")
         eventually(lambda: run(THIS, "utc", "convert", "--log", logs, old_stamp, new_stamp),
                    "the log that both releases wrote covers the stamps of both")
-    print(f"sites of one server {sites_of_one}, to level {level}: {judge(reads)}")
+    print(f"sites of one server {sites_of_one}, to level {LEVEL}: {judge(reads)}")
 
 
 if __name__ == "__main__":
