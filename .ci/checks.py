@@ -140,8 +140,10 @@ def report(times: Path) -> int:
                  if not PROGRESS.match(line)]
         print(f"-- {name}", *lines[-max(7, min(60, LINES_OF_FAILURES // len(failed))):], sep="\n")
     print_stages(results)
-    if idle := [r.name for r in results if r.verdict == "skipped" and r.name.startswith("cases/")]:
-        print(f"Set no scene, and so checked nothing: {' '.join(idle)}")
+    if again := [r.name for r in results if schedule.REPLAYED in log_of(r.name, LOGS).read_text()]:
+        print("Set no scene beside others, and were played again:", *again, sep="\n  ")
+    if idle := [result.name for result in results if result.verdict == "skipped"]:
+        print("Skipped, and so checked nothing:", *idle, sep="\n  ")
     if failed:
         print("Failed:", *failed[:100], sep="\n  ")
         print("The logs are in build-ci/logs. `.ci/run --failed` runs just these again.")

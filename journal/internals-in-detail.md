@@ -551,7 +551,7 @@ With over 12 anchors, each is polled less often, and a lost link takes longer to
 
 At feature level 4, a site or region whose pins are under 60 µs is steered faster, or **briskly**: it gets twice the frames, and replaces its steerer after as little as 50 ms of silence.
 
-## From `docs/known-issues.md`
+## From the known issues
 
 | A reference stays wide for four hours. | It follows a `refclock`, and its machine is paused for under 10 s and then has its wall clock set right. That looks like a step among pulses. So does a longer pause or a mended receiver, if the server is down just then, the wall clock moves in the last two polls before chronyd's first update, the source's samples are all alike or too quick to follow, or chronyd has `local`. | Restart its chronyd while the server runs, without `local` or `-r`. | [1](../tests/cases/utc/receiver_mended_while_server_is_down.py), [2](../tests/cases/utc/noiseless_samples_keep_reference_wide.py) |
 

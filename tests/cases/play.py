@@ -3,6 +3,7 @@
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 import tomllib
@@ -54,6 +55,16 @@ def expected(case: Path, control: bool) -> set[str]:
     return {"right"}
 
 
+def is_known_failure(case: Path, output: str) -> bool:
+    """Whether an open case went wrong in the way that open.toml names, and in no other."""
+    first, *others = (OPEN["always"] | OPEN["sometimes"])[case.stem]
+    scenario = case.suffix == ".toml"
+    complaints = re.findall(r"(?m)^FAILED: (.*)", output) if scenario else output.splitlines()[-1:]
+    return any(re.search(first, line) for line in complaints) and all(
+        any(re.search(known, line) for known in (first, *others)) for line in complaints
+    )
+
+
 def play(case: Path, control: bool) -> tuple[str, str]:
     """Gives the outcome, and all that the case printed."""
     done = subprocess.run(
@@ -79,6 +90,8 @@ def main() -> int:
     case = options.case.resolve()
     outcome, output = play(case, options.control)
     wanted = expected(case, options.control)
+    if outcome == "wrong" and outcome in wanted and not is_known_failure(case, output):
+        outcome = "wrong in a way that open.toml doesn't name"
     print(f"{output}\nEnded {outcome}, and must end {' or '.join(sorted(wanted))}")
     may_set_no_scene = not options.control and case.stem in {*FLOODS, *OPEN["sometimes"]}
     if outcome == "no scene" and (may_set_no_scene or not options.alone):

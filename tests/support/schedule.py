@@ -19,6 +19,7 @@ SLOTS = 2  # for each core, because ctest counts only whole ones
 # that the check left behind. It still reads the log's end, for signs of a skipped test.
 LOGGED = r"""TIMEFORMAT=$'\n%U+%S CPU s'
 { time "$@"; } >"$0" 2>&1; status=$?; tail -n 100 "$0"; exit $status"""
+REPLAYED = "\n-- That try was skipped. Played again, alone:\n"
 CPU_LINE = re.compile(r"\n([\d.]+)\+([\d.]+) CPU s\n")
 
 
@@ -46,6 +47,10 @@ class Result:
     wall_s: float = 0
     cpu_s: float = 0
     output: str = ""
+
+    @property
+    def replayed(self) -> bool:
+        return REPLAYED in self.output
 
 
 def to_json(checks: Sequence[Check]) -> str:
@@ -138,8 +143,8 @@ def run(checks: Sequence[Check], folder: Path, cores: int = CORES,
     results = run_ctest(checks, folder, cores, deadline)
     replays = [replace(check, command=check.replay, alone=True) for check in checks if check.replay
                and check.name in results and results[check.name].verdict == "skipped"]
-    for replay in replays:
-        del results[replay.name]
-    results |= run_ctest(replays, folder, cores, deadline)
+    first_tries = {replay.name: results.pop(replay.name) for replay in replays}
+    for name, result in run_ctest(replays, folder, cores, deadline).items():
+        results[name] = replace(result, output=first_tries[name].output + REPLAYED + result.output)
     return [results.get(check.name, Result(check.name, "FAILED", output="It never ran."))
             for check in checks]

@@ -1,5 +1,5 @@
 """Right: a restart of chronyd while the server runs ends the doubt of a `refclock` (U7,
-docs/utc.md, and the remedy in docs/known-issues.md).
+docs/utc.md, and the remedy in the known issues).
 Trigger: chronyd has pulses, which a `pool` of four numbers. The machine loses 2 s in a pause, so
 UTC and the wall clock gain that on the raw oscillator. The operator restarts chronyd. In the
 control it has one `server` instead."""
