@@ -65,7 +65,7 @@ def upgrades() -> list[Check]:
 def models() -> list[Check]:
     return [Check(f"model/{part}", ["spec/check", part], timeout_s=3600)
             for part in ("quorum", "sources", "eras", "credit", "tokens", "voters", "scope_eras",
-                         "ties", "lemmas")]
+                         "ties", "words", "rosters", "lemmas")]
 
 
 def fuzz() -> list[Check]:
