@@ -35,6 +35,7 @@ class Machine : public Actor, public Endpoint {
  protected:
   static constexpr uint32_t kTimer = 0;  // a reason to wake; the others are the subclasses'
 
+  virtual void on_pause() {}
   // The process may run again, and catches up on what waited.
   virtual void thaw() = 0;
 

@@ -164,7 +164,7 @@ void World::happen(size_t index,
   const auto before = span(host);
   const Published published = host.agent.published();
   Outbox out;
-  host.agent.set_wall_steps(host.wall_steps);
+  host.agent.set_wall_steps(host.wall_steps, std::exchange(host.steps_unseen, {}));
   host.agent.show_wall(instant(host).ticks, 24h + now_ + host.wall_steps);
   event(host.agent, instant(host), out);
   if (published != host.agent.published()) host.narrowed_at = now_;

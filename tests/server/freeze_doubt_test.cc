@@ -29,6 +29,10 @@ class AfterAStep : public testing::Test {
     keeper.set_roster(std::make_shared<Roster>(roster));
     keeper.set_frame(frame);
   }
+  void restart() {
+    keeper = Timekeeper(roster.members.front(), keeper.save(), 2, {{7, now}, {}, steps});
+    configure();
+  }
   void step(bool frozen) {
     steps += kStep;
     lost += frozen ? kStep : 0ns;
@@ -141,11 +145,51 @@ TEST_F(AfterAStep, AStepBackChangesNothingAndHidesNoLaterOne) {
 
 TEST_F(AfterAStep, TheDoubtOutlastsARestart) {
   step(true);
-  keeper = Timekeeper(roster.members.front(), keeper.save(), 2, {{7, now}, {}, steps});
-  configure();
+  restart();
   run(120ms, {});
   EXPECT_FALSE(given());
   run(1s, {});
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, ThatNoProcessSawTheTimeIsDroppedAndTakenFromPeers) {
+  for (const bool stopped : {false, true}) {
+    now += 1s;
+    lost += 50ms;
+    steps += 50ms - 80ms;
+    if (stopped) restart();
+    run_beside_a_stepped_site(1s);
+    EXPECT_FALSE(given()) << stopped;
+    run(100ms, {"2", "3"});
+    EXPECT_GT(given().value().latest, around().center()) << stopped;
+  }
+}
+
+TEST_F(AfterAStep, ThatNoProcessSawOnlyALongDownForTakesUpAnUnreadableSpan) {
+  const auto has_span_on = [&](Duration down_for) {
+    keeper.on_message(id_of("2"), Probe{.nonce = 1, .down_for = down_for}, now, mail);
+    return given().has_value();
+  };
+  const auto stop_for = [&](Duration length) {
+    now += length;
+    steps -= 1s;
+    restart();
+    run(1s, {});
+  };
+  stop_for(3h);
+  EXPECT_FALSE(has_span_on(1min));
+  EXPECT_TRUE(has_span_on(3h));
+  run(100ms, {"2", "3"});
+  stop_for(1min);
+  EXPECT_FALSE(has_span_on(3h));
+}
+
+TEST_F(AfterAStep, ARestartedServerDoesNotTakeTheClusterToHaveNoHosts) {
+  hear_host(WallClock::steady);
+  restart();
+  run(100ms, {"2", "3", "4", "5", "6"});
+  step(false);
+  run_beside_a_stepped_site(1s);
   EXPECT_TRUE(covered());
 }
 

@@ -22,31 +22,42 @@ inline Duration lost_time(Duration before, Duration sum) {
   return std::clamp<Duration>(sum - before, 0ns, kLongestElapsed);
 }
 
+// A running daemon looks at the sum at least this often, however seldom it syncs.
+inline constexpr Duration kWatchPeriod = 300ms;
+// A process that has not run for longer than this was stopped or paused.
+inline constexpr Duration kLongestAbsence = kWatchPeriod + 100ms;
+
+// The sum keeps no history. So if nobody was there to see the steps one by one, any change of it
+// may hide a step forward behind one back. `unseen` is the time since it was found as `before`.
+inline bool may_hide_a_step(Duration before, Duration sum, Duration unseen) {
+  return sum != before && unseen > kLongestAbsence;
+}
+
 // Follows the sum, so that a step back can't hide a later one forward.
 class WallSteps {
  public:
   explicit WallSteps(std::optional<Duration> sum = std::nullopt) : sum_(sum) {}
 
-  // Returns what the counter may have lost since the last call.
-  Duration observe(Duration sum) { return lost_time(std::exchange(sum_, sum).value_or(sum), sum); }
+  // Returns what the counter may have lost in the time `unseen` since the last look, or nothing if
+  // that has no bound.
+  std::optional<Duration> observe(Duration sum, Duration unseen) {
+    const Duration before = std::exchange(sum_, sum).value_or(sum);
+    if (may_hide_a_step(before, sum, unseen)) return std::nullopt;
+    return lost_time(before, sum);
+  }
   const std::optional<Duration>& sum() const { return sum_; }
 
  private:
   std::optional<Duration> sum_;
 };
 
-// A running agent looks at the sum at least this often, however seldom it syncs.
-inline constexpr Duration kWatchPeriod = 300ms;
-
-// The sum keeps no history. So if no agent was there to see them one by one, any change of it may
-// hide a step forward behind one back. A running agent records a step at once, and shows that it
-// runs by `watched`, when it last found the sum as recorded. One of 0.4.0 shows it only by the
-// slot.
+// The same test for a reader. A running agent records a step at once, and shows that it runs by
+// `watched`, when it last found the sum as recorded. One of 0.4.0 shows it only by the slot.
 inline bool steps_went_unwatched(const Slot& slot, LocalTime now, Duration recorded, Duration sum,
                                  std::optional<LocalTime> watched) {
-  constexpr Duration kAgentGone = kWatchPeriod + 100ms;
-  if (sum == recorded || (watched && *watched <= now && *watched >= now - kAgentGone)) return false;
-  return now - std::max(slot.estimate.as_of, slot.baseline.reading.counter) > kAgentGone;
+  LocalTime seen = std::max(slot.estimate.as_of, slot.baseline.reading.counter);
+  if (watched && *watched <= now) seen = std::max(seen, *watched);
+  return sum != recorded && may_hide_a_step(recorded, sum, now - seen);
 }
 
 // The last sum that an agent covered before it saw a step back. A reader that missed both would

@@ -71,13 +71,19 @@ Result<Clock> Clock::open(const ClockOptions& options, const std::optional<Basel
 Clock::Reading Clock::read() {
   const ClockSource& source = *source_;
   const WallSample sample = source.machine().sample_wall();
-  const RawReading raw = source.read();
+  // If the process paused between the two, steps from the pause would pass for ones that it saw.
+  RawReading raw;
+  Duration steps{};
+  do {
+    steps = source.wall_steps();
+    raw = source.read();
+  } while (steps != source.wall_steps());
   // Every copy restored from one snapshot would otherwise draw the same id for its next oscillator.
   const bool restored = raw.markers.vm != baseline().reading.markers.vm;
   if (restored) guard_ = OscillatorGuard(baseline(), random_u64() ^ raw.witness);
   const auto seen = guard_.observe(raw);
   own_.note(sample, seen.instant);
-  return {seen.instant, seen.parting, sample.wall + source.wall_error(), restored};
+  return {seen.instant, seen.parting, sample.wall + source.wall_error(), restored, steps};
 }
 
 bool Clock::adopt_vmclock() {

@@ -58,6 +58,7 @@ class Clock {
     // VMClock has announced a restore or a migration, so this process may have run on from here
     // before, and forgotten it.
     bool restored = false;
+    Duration wall_steps{};  // as in ThreadClock, at `instant`
 
     // Where a process takes up what the last one saved, before it hands over any parting.
     Instant on_saved_oscillator() const {

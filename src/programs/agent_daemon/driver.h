@@ -53,6 +53,7 @@ class AgentDriver {
   void resume(const PageContents& left);
   void set_seeds();
   void step(bool receive);
+  void watch_steps(const Clock::Reading& reading);
   Instant read_clock();
   bool receive_batch(Outbox& out);
   std::span<const Scope> steered() const { return steered_scopes(published_.memory.own_scopes); }
@@ -77,13 +78,14 @@ class AgentDriver {
   std::vector<Address> remembered_;  // the last agent's servers, in case the seeds are gone
   std::shared_ptr<const AgentSetup> setup_;
   Instant now_;
+  LocalTime steps_watched_;  // the last look at the wall clock's steps
   Agent agent_;
   Published published_;
   std::optional<UtcOffset> published_utc_;
   PerScope<SlotChain> chains_;
   Baseline published_baseline_;
-  PerScope<Doubts> doubts_;     // of the scopes that have a steerer
-  PerScope<ScopeId> last_ids_;  // which those are of
+  PerScope<Doubts> doubts_;       // of the scopes that have a steerer
+  PerScope<ScopeId> last_ids_;    // which those are of
   uint64_t next_page_check_ = 0;  // in rounds
   Duration nap_{};
 };

@@ -9,7 +9,8 @@ namespace sc {
 
 class RecentStep {
  public:
-  void observe(Duration sum) { is_undated_ |= steps_.observe(sum) > 0ns; }
+  // Steps that came while the agent was away have no date, and bear nothing out.
+  void observe(Duration sum, Duration unseen) { is_undated_ |= steps_.observe(sum, unseen) > 0ns; }
 
   // A step is dated by the first request after it.
   WallClock report(LocalTime now) {

@@ -103,6 +103,8 @@ class Watcher {
         listens_until_(now + (new_cluster ? 0ns : window_)) {}
 
   void hear(const HostClaim& claim, LocalTime now);
+  // What the hosts showed before a pause says nothing of the present.
+  void listen_again(LocalTime now) { listens_until_ = std::max(listens_until_, now + window_); }
   Watch watch(LocalTime now) const;
 
  private:

@@ -5,6 +5,7 @@
 // Servers that were frozen together look to each other just like servers whose wall clocks were
 // corrected together. The hosts tell the two apart: they step only in the second case.
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/steering/messages.h"
@@ -19,6 +20,9 @@ class HostSteps {
   // as it goes round.
   void on_news(const HostNews& news, LocalTime asked);
   HostNews news(LocalTime now) const;
+  // The server's time is older than its process, which began at `began`. Hosts may have had that
+  // time until then, and be out of reach since.
+  void assume_hosts(LocalTime began) { asked_ = std::max(asked_, std::optional{began}); }
   // The counter has been replaced, so its old readings date nothing.
   void on_new_counter(LocalTime now);
 

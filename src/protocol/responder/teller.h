@@ -20,7 +20,7 @@ class Teller {
             HostReply& reply) {
     reply.offer = service.member ? Offer::no_time : Offer::not_member;
     reply.own_scopes = service.own_scopes;
-    if (service.oscillator != now.oscillator || in_doubt(service)) return;
+    if (service.oscillator != now.oscillator || in_doubt(service, now.ticks)) return;
     if (service.member && service.times.cluster().estimate && service.era.id != 0) {
       reply.offer = Offer::time;
       reply.era = service.era;
@@ -51,8 +51,8 @@ class Teller {
 
  private:
   // The counter may have stood still, and the control thread has yet to find out.
-  bool in_doubt(const Service& service) const {
-    return service.wall_steps && lost_time(*service.wall_steps, wall_steps_) > 0ns;
+  bool in_doubt(const Service& service, LocalTime now) const {
+    return WallSteps(service.wall_steps).observe(wall_steps_, now - service.steps_watched) != 0ns;
   }
 
   PerScope<Era> eras_;

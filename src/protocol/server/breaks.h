@@ -18,6 +18,7 @@ enum class Break : uint8_t {
   parted,          // the counter and its witness clock have parted
   step_covered,    // nobody cleared a step of the wall clock in time
   freeze_proved,   // and a far server showed that the counter stood still
+  steps_unseen,    // the wall clock stepped while the process was away
   refuted,         // its links contradict enough anchors of one site
   disputed,        // they contradict fewer, so the fault may be the other end's
 };
@@ -32,7 +33,7 @@ struct Effect {
   Spans spans = Spans::drop;
   bool fault = true;         // this server's clocks are to blame
   bool new_counter = false;  // earlier ticks can't be compared with later ones
-  std::string_view says;     // to the operator, if anything: an alarm for a fault, or else a notice
+  std::string_view says;     // to the operator: an alarm for a fault or a drop, or else a notice
 };
 
 constexpr Effect effect_of(Break cause) {
@@ -52,6 +53,8 @@ constexpr Effect effect_of(Break cause) {
     case Break::parted:            return {carry,         true,  true};
     case Break::step_covered:      return {carry,         false, false};
     case Break::freeze_proved:     return {carry,         true,  false};
+    case Break::steps_unseen:      return {drop,          false, false,
+        "the wall clock stepped while this server was stopped or paused, which may hide a freeze"};
     case Break::refuted:           return {carry,         true,  false,
         "the anchors' links together prove that these clocks jumped or ran wild"};
     case Break::disputed:          return {carry,         false, false,

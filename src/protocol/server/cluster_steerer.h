@@ -19,6 +19,7 @@ class ClusterSteerer final : private Mandate {
   void on_reply(ServerId from, ProbeReply reply, LocalTime now) {
     steerer_.on_reply(from, std::move(reply), now);
   }
+  void on_pause(LocalTime now) { steerer_.on_pause(now); }
   // After each event.
   void step(LocalTime now, Actions& actions, Mail& out);
   LocalTime next_timer() const { return steerer_.next_timer(); }
@@ -38,6 +39,7 @@ class ClusterSteerer final : private Mandate {
   bool committed() const override { return !quorum_->payload_incomplete() && quorum_->settled(); }
   bool settled() const override { return quorum_->settled(); }
   void on_probe() override { word_ = quorum_->down_for(); }
+  Duration down_for() const override { return word_.value_or(DownFor{}).length; }
   std::optional<Frame> propose(Framer& framer, const Frame& last, std::vector<ProbeReply> replies,
                                const std::vector<ServerId>& anchors, Mail& out) override;
   void on_announce() override;

@@ -25,9 +25,22 @@ Scopes::Scopes(ServerId self, ByteView found, uint64_t seed)
     seats_.emplace(record.key, Seat{.voter = {record, random_()}});
 }
 
-void Scopes::advance(LocalTime now, Duration wall) {
+// A term carries its voters' wall clocks forward on a timeline that counts a pause short, and their
+// answers may have waited through all of it. So a new term asks them again.
+void Scopes::advance(LocalTime now, Duration wall, const Absence& absence) {
   now_ = now;
   wall_ = ClusterTime{std::clamp(wall, 0ns, kLargestDuration / 3 * 2)};
+  if (!absence.maybe_paused()) return;
+  for (auto& [key, seat] : seats_) {
+    seat.holder.vouches_for_hosts = false;
+    if (!seat.steerer) continue;
+    seat.interrupted = absence.paused();
+    if (seat.interrupted) {
+      seat.steerer.reset();
+    } else {
+      seat.steerer->lapse_words();
+    }
+  }
 }
 
 Scopes::Seat& Scopes::seat_of(ScopeKey key) {
@@ -165,7 +178,8 @@ void Scopes::contend(ScopeKey key, Seat& seat, const ClusterView& cluster) {
   const bool eligible =
       servers.empty() ? electorate.joint() && cluster.steers : rank < servers.size();
   const Duration takeover = roster_->settings.takeover_after;
-  const bool renews = seat.steerer && seat.steerer->generation() != electorate.generation;
+  const bool renews = std::exchange(seat.interrupted, false) ||
+                      (seat.steerer && seat.steerer->generation() != electorate.generation);
   if (seat.steerer && !renews && seat.steerer->over()) {
     seat.rests_until = now_ + scaled(takeover, 1 + random_.fraction());
     seat.steerer.reset();

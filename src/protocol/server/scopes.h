@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/server/presence.h"
 #include "protocol/server/scope_steerer.h"
 #include "protocol/server/voter.h"
 
@@ -25,7 +26,7 @@ class Scopes {
   bool take_unreadable() { return std::exchange(unreadable_, false); }
 
   // Before each event.
-  void advance(LocalTime now, Duration wall);
+  void advance(LocalTime now, Duration wall, const Absence& absence);
   void on_message(ServerId from, const Join& join, Mail& out);
   // Whether it came from the steerer that has this server's token.
   bool on_message(ServerId from, const Claim& claim, Mail& out);
@@ -77,6 +78,7 @@ class Scopes {
     std::optional<LocalTime> framed_at;                    // when that last had a new frame
     ClusterTime horizon;                                   // of that frame
     std::unique_ptr<ScopeSteerer> steerer;
+    bool interrupted = false;  // a pause has just ended this server's term
     std::optional<quorum::Watcher> watcher;
     bool keeps_time = false;
     std::optional<ClusterTime> tied_at;  // as in the holder's last claim

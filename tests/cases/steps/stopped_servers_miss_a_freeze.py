@@ -1,0 +1,8 @@
+"""Right: nothing is kept across steps of the wall clock that no daemon saw (B1; docs/safety.md).
+
+Trigger: a site's servers are stopped through a freeze and two steps. See kit/unwatched.py.
+"""
+
+import unwatched
+
+unwatched.play("servers")
