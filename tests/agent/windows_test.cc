@@ -84,6 +84,30 @@ TEST(Windows, NorDoesARestartFollowedByANewEra) {
   EXPECT_TRUE(flags(host, wrong));
 }
 
+TEST(Windows, AnswersThatAreTooWideToShowAJumpDoNotPutOffItsWindow) {
+  for (const bool restart : {false, true}) {
+    Site site(3, 1);
+    FakeHost& host = site.hosts[0];
+    const auto replace_servers = [&](Duration half_width) {
+      for (FakeServer& server : site.servers) {
+        ++server.oscillator;
+        server.half_width = half_width;
+      }
+    };
+    replace_servers(10ms);
+    host.offset += 3ms;
+    const Span wrong = site.span(host).value();
+    const auto tested = host.agent.report().tested;
+    site.run(2s);
+    if (restart) site.restart(host);
+    site.run(1s);
+    EXPECT_EQ(host.agent.report().tested, tested) << restart;
+    replace_servers(20us);
+    site.run(2s);
+    EXPECT_TRUE(flags(host, wrong)) << restart;
+  }
+}
+
 TEST(Windows, ARestartHidesNoFreezeThatOnlyANarrowerScopeShows) {
   for (const Duration freeze : {0ms, 2ms}) {
     World world;
@@ -186,7 +210,7 @@ TEST(Windows, NorOneThatTheLastAgentLeftOpen) {
   OwnClock clock;
   AgentNotes notes;
   clock.resume(Scope::cluster, open);
-  clock.begin_round({{held}}, /*counts=*/true);
+  clock.begin_round({{held}}, {}, /*counts=*/true);
   clock.admit_jump(-1s, {}, notes.report.counts);
   clock.close_doubt({{held}});
   notes.report.doubt = clock.doubt();

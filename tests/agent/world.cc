@@ -88,9 +88,10 @@ void World::hide_machine(FakeHost& host) {
 
 void World::restart(FakeHost& host) {
   const Published left = host.agent.published();
-  const auto untested = host.agent.report().untested;
+  const AgentReport report = host.agent.report();
   host.agent = Agent(setup(host.site, {}), random_(), instant(host));
-  host.agent.resume(left, untested);
+  host.agent.resume(left, report.untested);
+  if (report.tested) host.agent.resume_tested(*report.tested);
   wake(host);
 }
 
@@ -164,7 +165,7 @@ void World::happen(size_t index,
   const auto before = span(host);
   const Published published = host.agent.published();
   Outbox out;
-  host.agent.set_wall_steps(host.wall_steps, std::exchange(host.steps_unseen, {}));
+  host.agent.set_wall_steps(host.wall_steps, /*unseen=*/0ns);
   host.agent.show_wall(instant(host).ticks, 24h + now_ + host.wall_steps);
   event(host.agent, instant(host), out);
   if (published != host.agent.published()) host.narrowed_at = now_;

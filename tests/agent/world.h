@@ -57,9 +57,8 @@ struct FakeHost {
   double ppm = 0;
   Duration offset{};  // of its counter
   Duration wall_steps{};
-  Duration steps_unseen{};  // by the agent, before its next event
-  Duration detour{};        // each way
-  Duration jitter{};        // beyond the network's
+  Duration detour{};  // each way
+  Duration jitter{};  // beyond the network's
   OscillatorId oscillator = 1;
   uint64_t timer = 0;
   Duration narrowed_at{};  // when the span last changed

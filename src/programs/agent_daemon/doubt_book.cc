@@ -7,6 +7,15 @@
 
 namespace sc {
 
+std::optional<ClusterTime> tested_until(const Slot& slot, Scope scope, const AgentReport& report) {
+  if (report.untested && report.untested->scopes[scope])
+    return report.untested->since[scope] - kReadMargin;
+  if (slot.era.id == 0) return std::nullopt;
+  const LocalTime tested = std::min(report.tested.value_or(kNever), slot.estimate.as_of);
+  return slot.estimate.span.earliest - slot.per_tick.most(slot.estimate.as_of - tested) -
+         kReadMargin;
+}
+
 DoubtBook::DoubtBook(DoubtList list, const DoubtfulWindow& latest,
                      std::optional<ClusterTime> tested_until)
     : list_(std::move(list)), inherited_(latest), tested_until_(tested_until) {
@@ -15,7 +24,10 @@ DoubtBook::DoubtBook(DoubtList list, const DoubtfulWindow& latest,
 
 DoubtfulWindow DoubtBook::latest(const Doubt& doubt, uint64_t jumps, const Era& era) const {
   if (!doubt.any()) return inherited_;
-  const Span span = delayed(doubt.stamps(), era.rates());
+  Span span = delayed(doubt.stamps(), era.rates());
+  // The last agent's window may reach into the future, by a jump forward.
+  if (inherited_.to < ClusterTime{kLargestDuration})
+    span.latest = std::max(span.latest, inherited_.to);
   return {inherited_.count + jumps, span.earliest,
           std::min(span.latest, ClusterTime{kLargestDuration})};
 }
@@ -28,14 +40,25 @@ DoubtBook DoubtBook::in_scope(Scope scope) const {
   return book;
 }
 
+void DoubtBook::note_reads(const Slot& slot, LocalTime now) {
+  if (slot.era.id == 0) return;
+  const Duration age = std::clamp(now - slot.estimate.as_of, 0ns, slot.era.readable_for());
+  highest_read_ =
+      std::max(highest_read_, slot.estimate.span.latest + slot.per_tick.most(age) + kReadMargin);
+}
+
 // No sync can test the reads that were made by a span which is lost, and memory that was restored
 // lacks the windows since its image. So the list is not complete until a window covers that time.
 void DoubtBook::begin_gap() {
   const auto since = std::exchange(list_.complete_since, std::nullopt);
-  if (since && tested_until_) gap_ = Gap{*since, *tested_until_};
+  if (!since || !tested_until_) return;
+  gap_ = Gap{*since, *tested_until_};
+  // After a jump forward, those reads lie beyond the next span.
+  if (highest_read_ > *tested_until_) list_.add({*tested_until_, highest_read_});
 }
 
-void DoubtBook::note(const DoubtfulWindow& latest, const std::optional<Span>& span, bool tested) {
+void DoubtBook::note(const DoubtfulWindow& latest, const std::optional<Span>& span,
+                     std::optional<ClusterTime> tested) {
   list_.add_if_ended(latest);
   if (!span) return;
   if (const auto gap = std::exchange(gap_, std::nullopt)) {
@@ -43,7 +66,7 @@ void DoubtBook::note(const DoubtfulWindow& latest, const std::optional<Span>& sp
     list_.complete_since = gap->complete_since;
   }
   if (!list_.complete_since) list_.complete_since = span->earliest;
-  if (tested) tested_until_ = span->earliest;
+  if (tested) tested_until_ = tested;
 }
 
 }  // namespace sc

@@ -9,6 +9,9 @@
 
 namespace sc {
 
+// Syncs have tested the reads of a scope before this, by its slot and the agent's report.
+std::optional<ClusterTime> tested_until(const Slot& slot, Scope scope, const AgentReport& report);
+
 class DoubtBook {
  public:
   DoubtBook() = default;
@@ -22,10 +25,13 @@ class DoubtBook {
   // Of the cluster's book: that of a scope which the cluster's steerer has pinned so far.
   DoubtBook in_scope(Scope scope) const;
 
-  // A break of the clocks has taken the span.
+  // Before a slot is replaced, at `now`.
+  void note_reads(const Slot& slot, LocalTime now);
+  // A break of the clocks has taken the span, or the host has left the scope.
   void begin_gap();
-  // Before each slot. `span` is that slot's, and `tested` says that syncs have tested all reads.
-  void note(const DoubtfulWindow& latest, const std::optional<Span>& span, bool tested);
+  // Before each slot. `span` is that slot's, and `tested` its `tested_until`.
+  void note(const DoubtfulWindow& latest, const std::optional<Span>& span,
+            std::optional<ClusterTime> tested);
 
  private:
   // The list as it stood at such a break.
@@ -37,7 +43,8 @@ class DoubtBook {
   DoubtList list_;
   DoubtfulWindow inherited_;
   std::optional<ClusterTime> tested_until_;
-  std::optional<Gap> gap_;  // until there is a span again
+  ClusterTime highest_read_;  // that programs may have had, right or wrong
+  std::optional<Gap> gap_;    // until there is a span again
 };
 
 }  // namespace sc

@@ -58,6 +58,7 @@ class AgentDriver {
   bool receive_batch(Outbox& out);
   std::span<const Scope> steered() const { return steered_scopes(published_.memory.own_scopes); }
   DoubtfulWindow publish_doubts(const AgentReport& report, const PageScopes& scopes, Scope scope);
+  void write_notes(const AgentReport& report);
   void publish_slot(const AgentReport& report);
   void take(const Published& fresh, const AgentReport& report);
   void close_doubt(const AgentReport& report);
@@ -87,6 +88,7 @@ class AgentDriver {
   PerScope<Doubts> doubts_;       // of the scopes that have a steerer
   PerScope<ScopeId> last_ids_;    // which those are of
   uint64_t next_page_check_ = 0;  // in rounds
+  bool own_slots_ = false;        // those on the page are this cluster's
   Duration nap_{};
 };
 

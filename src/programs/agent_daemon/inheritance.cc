@@ -46,14 +46,12 @@ bool shows_own_scopes(const PageContents& left, const HostMemory& memory) {
          });
 }
 
-DoubtBook book_in(const PageContents& left, Scope scope, bool tested, uint64_t boot) {
+DoubtBook book_in(const PageContents& left, Scope scope, const AgentReport& report, uint64_t boot) {
   const Slot& slot = left.slots[scope].slot;
   DoubtList list = left.doubts[scope];
   // A page that outlived a reboot may have lost its last writes.
   if (left.slot.baseline.reading.markers.boot != boot) list.complete_since.reset();
-  std::optional<ClusterTime> tested_until;
-  if (slot.era.id != 0 && tested) tested_until = slot.estimate.span.earliest - kReadMargin;
-  return {std::move(list), slot.doubtful, tested_until};
+  return {std::move(list), slot.doubtful, tested_until(slot, scope, report)};
 }
 
 }  // namespace
@@ -79,7 +77,8 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
 
   AgentReport report = decode<AgentNotes>(left.notes).value_or(AgentNotes{}).report;
   Inheritance inheritance{.published = {left.slot.era, left.slot.baseline.oscillator},
-                          .servers = servers_in(report)};
+                          .servers = servers_in(report),
+                          .tested = report.tested};
   HostMemory& memory = inheritance.published.memory;
   Decoder{left.memory}(memory);
   Untested untested = report.untested.value_or(Untested{});
@@ -88,7 +87,7 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
   }
   if (left.scope_memory) Decoder{*left.scope_memory}(ScopeNotes{&report, &memory, &untested});
   memory.own_scopes &= shows_own_scopes(left, memory);
-  if (report.untested) inheritance.untested = untested;
+  if (report.untested) inheritance.untested = report.untested = untested;
   inheritance.published.wall_steps = left.wall_steps;
   // By name, since a site with no server has no id on the page.
   const bool same_scopes = id_of(left.scopes.names[Scope::site]) == site;
@@ -98,7 +97,7 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
     const Slot slot = left.slots[scope].undelayed();
     if (same_scopes) time.id = left.scopes.ids[scope];
     if (!same_scopes && scope != Scope::cluster) continue;
-    inheritance.books[scope] = book_in(left, scope, !report.untested, boot);
+    inheritance.books[scope] = book_in(left, scope, report, boot);
     inheritance.open_doubts[scope] = open_doubt(slot.doubtful, report.doubt_in(scope));
     if (slot.era.id == 0 || (slot.era != left.slot.era && !memory.own_scopes)) continue;
     if (slot.era != left.slot.era) inheritance.published.own_eras[scope] = slot.era;

@@ -18,6 +18,7 @@ struct Inheritance {
   std::vector<Address> servers;
   PerScope<std::optional<Doubt>> open_doubts;  // where the latest window has no end yet
   std::optional<Untested> untested;
+  std::optional<LocalTime> tested;
 };
 
 // Nothing, if the page was another cluster's. Only the cluster's time comes from another site's.

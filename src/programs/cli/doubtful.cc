@@ -29,10 +29,15 @@ Result<Times> await_test_of_reads(const DoubtfulOptions& options, HostStates sta
   HostState state = TRY(choose_scope(states, options.scope));
   Times read;
   int syncs = 0;
-  while (syncs < kSyncsToTestReads || state.report.untested || !state.span) {
+  LocalTime read_at = kNever;
+  while (syncs < kSyncsToTestReads || state.report.untested || !state.span ||
+         state.report.tested.value_or(kNever) < read_at) {
+    // The counter may go back meanwhile.
+    read_at = std::min(read[state.scope] ? read_at : kNever, state.now.value_or(kNever));
     if (!read[state.scope]) read = latest_edges(states);
     if (std::chrono::steady_clock::now() >= deadline)
-      return fail("the agent has not synced often enough to vouch for this host's reads");
+      return fail(
+          "the agent has not synced often or closely enough to vouch for this host's reads");
     std::this_thread::sleep_for(10ms);
     const uint64_t before = state.report.counts.syncs;
     states = TRY(inspect_scopes(options.page));

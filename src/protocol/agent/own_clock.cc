@@ -31,15 +31,21 @@ std::optional<LocalTime> own_shift(std::span<Source> sources, const Ballot& ball
   return since;
 }
 
-void OwnClock::begin_round(const HeldSpans& held, bool counts) {
+void OwnClock::begin_round(const HeldSpans& held, const Since& tested, bool counts) {
   jumped_ = false;
   if (counts && probation_ > 0) --probation_;
   for (const Scope scope : kScopes | std::views::reverse) {
     const auto& own = held[scope];
     if (!own) continue;
-    windows_[scope].confirmed = own->span.earliest - kReadMargin;
+    windows_[scope].confirmed = tested[scope].value_or(own->span.earliest) - kReadMargin;
     synced_ = own->as_of;
   }
+}
+
+void OwnClock::move(Scope scope, ScopeId from, ScopeId to) {
+  Window& window = windows_[scope];
+  if (from != 0) window.left = from;
+  if (to != 0 && window.left != 0 && window.left != to) window = {};
 }
 
 void OwnClock::Window::admit_jump(Duration jump) {

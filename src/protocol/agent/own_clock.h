@@ -33,11 +33,13 @@ class OwnClock {
     windows_[scope].open = true;
   }
   // `counts` is false for a round that follows the last too closely to shorten the probation.
-  void begin_round(const HeldSpans& held, bool counts);
-  // The host is now in another scope of this kind.
-  void leave(Scope scope) { windows_[scope] = {}; }
+  // `tested` are the lower edges as of the last test of the spans.
+  void begin_round(const HeldSpans& held, const Since& tested, bool counts);
+  // The host is now in another scope of this kind, or in none (0). It keeps the window until it is
+  // in another, since it may yet find a jump and come back.
+  void move(Scope scope, ScopeId from, ScopeId to);
   void change_oscillator() { synced_ = LocalTime{-kLargestTicks}; }
-  // Opens a doubtful window. It begins at the last sync, or at `since` if that is earlier.
+  // Opens a doubtful window. It begins at the last test, or at `since` if that is earlier.
   void admit_jump(Duration jump, const Since& since, AgentCounts& counts);
   // Programs may have read this, so the open window ends no sooner.
   void doubt_up_to(Scope scope, ClusterTime read) {
@@ -55,6 +57,7 @@ class OwnClock {
     // with a span.
     std::optional<ClusterTime> confirmed;
     ClusterTime least_until;
+    ScopeId left = 0;  // the scope that this is of, if the host has ever left it
     bool open = false;
     bool had_span = false;  // or else no program has read in this scope
 

@@ -97,7 +97,7 @@ struct Untested {
   PerScope<Era> eras;
   PerScope<bool> era_outlived;  // a server was still in that era afterwards
   PerScope<std::optional<Edges>> scopes;
-  PerScope<ClusterTime> since;  // the lower edge at the last sync before that
+  PerScope<ClusterTime> since;  // the lower edge at the last test before that
 
   // The rest is in ScopeNotes.
   void fields(auto& visit) {
@@ -152,11 +152,13 @@ struct AgentReport {
   }
   std::optional<PerScope<Duration>> expected;  // as in Directory
   OscillatorRate oscillator;
+  // Syncs have tested the reads up to this, apart from `untested`. Not noted before release 0.6.0.
+  std::optional<LocalTime> tested;
 
   Duration expected_in(Scope scope) const { return expected.value_or(kPromisedInEachScope)[scope]; }
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
-          sources, version, keys, later(untested, doubt.opposite, expected, oscillator));
+          sources, version, keys, later(untested, doubt.opposite, expected, oscillator, tested));
   }
 };
 
