@@ -39,9 +39,14 @@ class AfterAStep : public testing::Test {
     run(0ms, {});
   }
 
-  void hear_host(WallClock wall_clock, const Address& from = Address::v4(100, 1)) {
-    keeper.on_wall_clock(
-        {.from = from, .received = {7, now}, .clock = hosts_machine, .wall_clock = wall_clock});
+  void hear_host(WallClock wall_clock, const Address& from = Address::v4(100, 1),
+                 Duration late = 0ns) {
+    keeper.on_wall_clock({.from = from,
+                          .era = kEra,
+                          .times = {{HandedTime{kClusterScope, around(late)}}},
+                          .received = {7, now},
+                          .clock = hosts_machine,
+                          .wall_clock = wall_clock});
   }
   void run_beside_a_stepped_site(Duration length) { run(length, {"4", "5"}, /*in_doubt=*/true); }
 
@@ -248,6 +253,13 @@ TEST_F(AfterAStep, AHostsOlderStepClearsNothing) {
   hear_host(WallClock::stepped);
   run(240ms, {});
   step(false);
+  run_beside_a_stepped_site(400ms);
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, NorDoesOneWhoseRequestIsLate) {
+  step(false);
+  hear_host(WallClock::stepped, Address::v4(100, 1), /*late=*/3s);
   run_beside_a_stepped_site(400ms);
   EXPECT_TRUE(covered());
 }

@@ -12,9 +12,12 @@ class RecentStep {
   // Steps that came while the agent was away have no date, and bear nothing out.
   void observe(Duration sum, Duration unseen) { is_undated_ |= steps_.observe(sum, unseen) > 0ns; }
 
-  // A step is dated by the first request after it.
-  WallClock report(LocalTime now) {
+  // With the event that follows, on whichever oscillator that is.
+  void date(LocalTime now) {
     if (std::exchange(is_undated_, false)) at_ = now;
+  }
+
+  WallClock report(LocalTime now) const {
     return at_ && abs(now - *at_) <= kStepsTogether ? WallClock::stepped : WallClock::steady;
   }
 

@@ -6,9 +6,9 @@
 
 namespace sc {
 
-void HostSteps::on_request(bool stepped, LocalTime received) {
+void HostSteps::on_request(LocalTime received, std::optional<LocalTime> stepped) {
   asked_ = received;
-  if (stepped) stepped_ = received;
+  stepped_ = std::max(stepped_, stepped);
 }
 
 void HostSteps::on_news(const HostNews& news, LocalTime asked) {

@@ -14,8 +14,9 @@ namespace sc {
 
 class HostSteps {
  public:
-  // From an agent that says whether it has just stepped, and shares no server's machine.
-  void on_request(bool stepped, LocalTime received);
+  // From an agent that says whether it has just stepped, and shares no server's machine. If it has,
+  // `stepped` is when the request left.
+  void on_request(LocalTime received, std::optional<LocalTime> stepped);
   // From the reply to a poll that left at `asked`. Dating it then keeps news from growing younger
   // as it goes round.
   void on_news(const HostNews& news, LocalTime asked);
