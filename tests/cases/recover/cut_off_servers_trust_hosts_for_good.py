@@ -6,6 +6,8 @@ after it hears the word, and before the first frame. The command exits 0, and th
 10 s later, b's servers and two of its three hosts are frozen for 100 ms, and the servers' wall
 clocks are set right. The frozen hosts' reads are not judged. In the control, the cut comes after
 the first frame."""
+
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from time import sleep
@@ -54,8 +56,9 @@ def play(n):
     )
 
 
-for _ in range(5):
-    with Net([3, 2], hosts=3, burst=5) as cluster:
-        play(cluster)
+with Net([3, 2], hosts=3, burst=5) as cluster:
+    play(cluster)
+if sys.argv.count("again") < 5:  # each try needs a network of its own
+    sys.exit(subprocess.run([sys.executable, *sys.argv, "again"]).returncode)
 print("could not set the scene: the cut never fell between the word and the first frame")
 sys.exit(2)

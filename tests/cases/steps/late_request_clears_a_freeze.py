@@ -4,6 +4,7 @@ clock steps just then. A late or repeated packet changes nothing.
 One host's wall clock is stepped by 1 ms, while its packets are 3 s late. 2.8 s later all servers
 are frozen for 0.3 s, and their wall clocks are set right. No host is frozen. In the control, that
 host's packets are not late."""
+
 import sys
 from time import sleep
 

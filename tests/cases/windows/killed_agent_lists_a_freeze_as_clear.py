@@ -11,7 +11,7 @@ import time
 from lists import BEFORE, Ledger
 from world import MS, World, verdict
 
-SLOT_GENERATION = 64  # its offset in the page
+SLOT_GENERATION = 5120  # the offset of the site's, whose slot is written last
 
 with World(relayed=True) as w:
     ledger = Ledger(w)

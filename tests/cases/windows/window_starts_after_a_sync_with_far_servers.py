@@ -1,9 +1,9 @@
 """Right: the window that an agent reports for a jump is one that its wrong spans touch (C28), so
 that `order --doubtful` proves no false order (G9).
 Trigger: a host can't reach its own site's servers for 2.5 s, but syncs with another site's, 8 ms
-away. Early in the cut its clocks all jump 2 ms, it stamps an event, and they jump 1.5 ms more. After
-the cut its own servers show that. The list is taken 4 s later. In the control it is cut off from
-both sites."""
+away. Early in the cut its clocks all jump 2 ms, it stamps an event, and they jump 1.5 ms more.
+After the cut its own servers show that. The list is taken 4 s later. In the control it is cut off
+from both sites."""
 
 import sys
 import time
