@@ -32,7 +32,8 @@ def play(n):
     framed = any(e["raw_ns"] > began for e in n.events("frame_proposed"))
     if word.result().returncode or framed != ("control" in sys.argv):
         return
-    if not until(lambda: all(map(n.now, n.hosts)), 10):
+    until(lambda: all(map(n.now, n.hosts)), 10)  # site b gets no time if its word has lapsed
+    if not n.now("ha2"):
         return
     until(lambda: n.admin("steer", "transfer", "a2") == 0, 10, "a2 does not steer")
     sleep(10)
