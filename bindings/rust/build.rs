@@ -30,5 +30,8 @@ fn main() {
     if Path::new(&carried).exists() {
         println!("cargo:rerun-if-changed={carried}");
     }
+    if Path::new(&folder).join("libspanclock.a").exists() {
+        println!("cargo:rustc-link-lib=static=spanclock"); // so that a `staticlib` holds it too
+    }
     println!("cargo:rustc-link-search=native={folder}");
 }

@@ -60,12 +60,10 @@ void spanclock_queue_shutdown(spanclock_queue* queue) {
   if (queue != nullptr && !queue->is_inherited()) queue->shut_down();
 }
 
+// A forked child may have closed the timer, as one does to become a daemon, and reused its number.
+// All timers have one inode, so nothing shows that. The child keeps it until it execs or exits.
 void spanclock_queue_close(spanclock_queue* queue) {
-  if (queue != nullptr && queue->is_inherited()) {
-    queue->close_timer();
-  } else {
-    delete queue;
-  }
+  if (queue != nullptr && !queue->is_inherited()) delete queue;
 }
 
 }  // extern "C"

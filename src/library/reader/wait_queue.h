@@ -36,7 +36,6 @@ class WaitQueue {
   // A forked child shares the timer with its parent, and may have the locks and lists in any state.
   // It must call nothing else, not even the destructor.
   bool is_inherited() const { return owner_.is_another_process(); }
-  void close_timer() { timer_ = Fd(); }
 
  private:
   static constexpr size_t kLanes = 16;

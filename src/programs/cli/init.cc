@@ -115,6 +115,19 @@ void print_next_steps(const Layout& layout, const Description& description,
       shell_word(layout.admin_config().native()));
 }
 
+// The keys are written first, and only a folder that is in use can be refused.
+void write_cluster(const Layout& layout, const Description& description, LayoutOptions options) {
+  std::error_code unreadable;
+  const bool used = !is_empty(layout.folder(), unreadable) && !unreadable;
+  const bool had_keys = exists(layout.cluster_keys(), unreadable);
+  const Result<> written = lay_out_cluster(layout, description, std::move(options));
+  if (written) return;
+  if (!had_keys && exists(layout.cluster_keys(), unreadable))
+    stop(own_failure(), "{}\nSome files were written. Delete them before you repeat it",
+         written.error());
+  throw Stop(used ? ExitCode::failed : ExitCode::bad_input, written.error());
+}
+
 }  // namespace
 
 void run_init(const InitOptions& options) {
@@ -128,7 +141,7 @@ void run_init(const InitOptions& options) {
   const auto name_chronyd = [&](ServerConfig& server) {
     if (has(description.roster.settings.utc_references, server.self.name)) server.chronyd = chronyd;
   };
-  or_stop(lay_out_cluster(layout, description, {.adjust_server = name_chronyd}));
+  write_cluster(layout, description, {.adjust_server = name_chronyd});
   auto warnings = placement_warnings(description.roster);
   std::ranges::move(geography_warnings(description.roster, geography.pairs),
                     std::back_inserter(warnings));

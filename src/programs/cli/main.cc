@@ -135,6 +135,10 @@ void run(int argc, char** argv) {
     app.exit(request);
   } catch (const CLI::ParseError& error) {
     throw usage_error(app, error);
+  } catch (const Stop& stopped) {
+    // An answer's code would pass off what is left of its output as whole.
+    if (own_failure() == ExitCode::bad_input && stopped.code != own_failure()) check_output();
+    throw;
   }
   check_output();
 }

@@ -152,6 +152,8 @@ void run_settings_set(const SettingsOptions& options) {
   warn_of_unknown(edit.sites, wanted);
   wanted = edited(session.achieve(EditSettings{edit.apply}).roster);
   show(wanted.settings, options.json);
+  if (wanted.settings.feature_level > view.roster.settings.feature_level)
+    note("The feature level can't be lowered again.");
   warn_of_new_sources(view.roster, wanted);
   for (const auto& warning :
        geography_warnings(wanted, expected_pairs(wanted, measured_pairs(view)))) {

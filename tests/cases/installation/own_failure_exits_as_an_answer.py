@@ -38,7 +38,11 @@ def little_memory():
     resource.setrlimit(resource.RLIMIT_AS, (300 << 20, 300 << 20))
 
 
-def expect(code, words, fault=None):
+def no_room_for_files():
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+
+
+def expect(code, words, fault=None, answer=0):
     done = subprocess.run(
         ["timeout", "20", BIN / "spanclock", *words],
         preexec_fn=None if CONTROL else fault,
@@ -46,7 +50,7 @@ def expect(code, words, fault=None):
         capture_output=True,
         text=True,
     )
-    if done.returncode != (0 if CONTROL else code) or not (CONTROL or done.stderr):
+    if done.returncode != (answer if CONTROL else code) or not (CONTROL or done.stderr):
         wrong.append(f"{words} with {fault and fault.__name__}: {done.returncode} {done.stderr}")
 
 
@@ -59,6 +63,9 @@ with cluster() as (folder, nodes), trades() as ledger:
         for words in ["order", ledger], ["now"], ["member", "list"], ["--help"], watch:
             expect(2, words, fault)
         expect(3, ["settings", "set", "--host-site", f"far{number}"], fault)
+        expect(2, ["order", ledger, "--pair", "t2", "t1"], fault, answer=1)
+    servers = [f"--server=s{n},east,127.0.0.{n}" for n in (1, 2, 3)]
+    expect(2, ["init", "--dir", folder / "new", *servers], no_room_for_files)
     expect(2, ["order", "--threads", "2", "--memory-mib", "2000"], little_memory)
     options = {"latest_ns": ["order", ledger, "--stamp-field"], page: ["now", "--page"]}
     for value, words in options.items():
