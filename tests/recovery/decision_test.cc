@@ -18,14 +18,19 @@ constexpr Duration kBound = 1050s + 500ms;  // after the cut: 50 s, and all that
 constexpr Duration kWait = 1021s + 510ms;
 constexpr Duration kOldLead = 1111s + 200ms;
 
+// What oscillators can gain on the date in that time.
+constexpr Duration gain(Duration age) { return age / 10'000; }
+
 // The servers were off for `off`, and have since counted `waited`. Their wall clocks are right.
 struct Scene {
   Scene(Duration off, Duration waited) {
     stall.waited = waited;
     set_wall(off + waited);
   }
-  void set_wall(Duration after_cut) { stall.carried = stall.wall = kCut + after_cut; }
-  void vouch(Word word, Duration ago = 1s) {
+  void set_wall(Duration after_cut) {
+    stall.carried = stall.wall = stall.hosts.clocks.usual = kCut + after_cut;
+  }
+  void vouch(Word word, Duration ago = 2s) {
     stall.word = word;
     stall.vouched = ago;
   }
@@ -79,6 +84,19 @@ Twist host_shows(Duration after_cut) {
 Twist anchor_shows(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.basis = kCut + after_cut; };
 }
+void no_other_clock(Scene& scene) { scene.stall.hosts.clocks = {}; }
+void lead_unrecorded(Scene& scene) { scene.stall.floor = {scene.last.era, kCut, kCut + 50s}; }
+Twist other_disk_until(Duration after_cut) {
+  return [=](Scene& scene) {
+    scene.stall.floor = {scene.last.era, kCut + after_cut, kCut + after_cut + 50s, 500ms, 0ns};
+  };
+}
+Twist one_clock_at(Duration after_cut) {
+  return [=](Scene& scene) { scene.stall.hosts.clocks = {kCut + after_cut}; };
+}
+Twist hosts_clocks_at(Duration after_cut) {
+  return [=](Scene& scene) { scene.stall.hosts.clocks = {kCut + after_cut, kCut + after_cut}; };
+}
 Twist vouched(Word word, Duration ago) {
   return [=](Scene& scene) { scene.vouch(word, ago); };
 }
@@ -98,38 +116,39 @@ struct Case {
 };
 
 TEST(Decide, FollowsTheTable) {
+  const Duration old_lead_left = kOldLead - 1s + gain(1h + 5s);
   // clang-format off
   const std::vector<Case> table{
     // What is so; the servers were off for; they have counted; twists; the step.
     {"the time is kept", 10s, 1s, {has_time}, "go on"},
     {"it is, though an era is due", 1h, 1h, {has_time, trust}, "go on"},
     {"hosts of a later era may be on their way", 10s, 1s, {has_time, later_era_shown}, "listen"},
-    {"that hides no wait", 1h, 2s, {later_era_shown}, waits(kWait - 2s)},
+    {"that hides no wait", 1h, 2s, {later_era_shown}, waits(kWait - 2s + gain(1h + 2s))},
     {"and lets no era begin", 10s, 2s, {later_era_shown, trust}, "listen"},
     {"they have had their time", 10s, 3s, {has_time, later_era_shown}, "go on"},
     {"hosts may yet hand the time back", 10s, 1s, {no_cause_yet}, "listen"},
     {"no site can be pinned", 10s, 5s, {few_servers}, "wait"},
     {"somebody else steers", 1h, 1h, {host_is_fed, trust}, "wait"},
 
-    {"a long outage counts for nothing", 1h, 5s, {as_it_is}, waits(kWait - 5s)},
-    {"the wait is over", 1h, kWait, {as_it_is}, begins_at(1h + kWait)},
+    {"a long outage counts for nothing", 1h, 5s, {as_it_is}, waits(kWait - 5s + gain(1h + 5s))},
+    {"the wait is over", 1h, kWait + 1s, {as_it_is}, begins_at(1h + kWait + 1s)},
     {"the date is still below the bound", 10s, kWait, {as_it_is}, waits(kBound - 10s - kWait)},
     {"it has reached it", 10s, kBound - 10s + 100us, {as_it_is}, begins_at(kBound)},
     {"the date never will", 10s, kWait, {walls_in_1970}, waits(50s)},
     {"the counters have waited that out", 10s, kWait + 50s, {walls_in_1970}, begins_at(kBound)},
-    {"a lead is kept", 10s, kWait, {leads_by_an_hour}, begins_at(1h + 10s + kWait)},
+    {"a lead is kept", 10s, kWait + 1s, {leads_by_an_hour}, begins_at(1h + 11s + kWait)},
     {"a host shows a later frame", 10s, kWait + 50s, {host_shows(1h)}, begins_at(1h + kBound - 50s)},
     {"an anchor does", 10s, kWait + 50s, {anchor_shows(1h)}, begins_at(1h + kBound - 50s)},
     {"the disks know no frame", 10s, kWait, {disks_from_init}, begins_at(10s + kWait)},
-    {"a far wall clock may be in the majority", 1h, kWait, {wall_in_dispute}, "wait"},
+    {"a far wall clock may be in the majority", 1h, kWait + 1s, {wall_in_dispute}, "wait"},
 
     {"no host survived a long outage", 1h, 5s, {no_host}, begins_at(1h + 5s)},
     {"nor a short one", 10s, 5s, {no_host}, waits(kBound - 15s)},
-    {"the word is new", 1h, 5s, {vouched(Word::hosts_gone, 400ms)}, waits(600ms)},
+    {"the word is new", 1h, 5s, {vouched(Word::hosts_gone, 400ms)}, waits(600ms + gain(1h + 5s))},
     {"the word never lengthens the wait", 10s, 5s, {no_host, walls_in_1970}, waits(kWait + 45s)},
     {"the wall clocks ran true", 10s, 5s, {trust}, begins_at(15s)},
-    {"that word is new", 10s, 5s, {trust_just_now}, waits(1s)},
-    {"a server still reads", 1h, 5s, {word_beside_a_reader}, waits(kWait - 5s)},
+    {"that word is new", 10s, 5s, {trust_just_now}, waits(1s + gain(15s))},
+    {"a server still reads", 1h, 5s, {word_beside_a_reader}, waits(kWait - 5s + gain(1h + 5s))},
     {"they carry a lead", 10s, 5s, {trust, leads_by_an_hour}, begins_at(1h + 15s)},
     {"few disks hold a span", 10s, 5s, {trust, few_carry}, waits(kBound - 15s)},
     {"a frame from before the outage", 10s, 5s, {trust, host_shows(10s)}, begins_at(15s)},
@@ -140,13 +159,35 @@ TEST(Decide, FollowsTheTable) {
     {"a new cluster", 0s, 1s, {disks_from_init, wall_in_dispute, vouched(Word::never_ran, 0s)},
      begins_at(ClusterTime{} - kCut)},
 
-    {"old disks may have missed a lead", 1h, kWait, {level_two}, waits(kOldLead)},
-    {"it has been waited out", 1h, kWait + kOldLead, {level_two}, begins_at(1h + kWait + kOldLead)},
-    {"the word doesn't cover it", 1h, 5s, {level_two, no_host}, waits(kOldLead)},
+    {"old disks may have missed a lead", 1h, kWait, {level_two},
+     waits(kOldLead + gain(1h + kWait))},
+    {"it has been waited out", 1h, kWait + kOldLead + 1s, {level_two},
+     begins_at(1h + kWait + kOldLead + 1s)},
+    {"the word doesn't cover it", 1h, 5s, {level_two, no_host}, waits(old_lead_left)},
     {"trust does", 10s, 5s, {level_two, trust}, begins_at(15s)},
-    {"unless an era was missed", 1h, 5s, {level_two, trust, later_era_shown}, waits(kOldLead)},
-    {"as the files from init have", 1h, 5s, {level_two, trust, disks_from_init}, waits(kOldLead)},
+    {"unless an era was missed", 1h, 5s, {level_two, trust, later_era_shown}, waits(old_lead_left)},
+    {"as the files from init have", 1h, 5s, {level_two, trust, disks_from_init}, waits(kOldLead - 1s)},
     {"which later disks may have", 1h, 5s, {trust, later_era_shown}, begins_at(1h + 5s)},
+
+    {"a lead that nobody knows is not zero", 1h, 5s, {lead_unrecorded, no_host}, waits(old_lead_left)},
+    {"a disk that gave way had later frames", 1h, 5s, {other_disk_until(1h), no_host},
+     waits(kBound - 5s)},
+    {"a day's backup may have missed a long stop", 24h, 0s, {trust}, waits(gain(24h) - 1s)},
+    {"a cluster on one machine has none", 24h, 0s, {vouched(Word::hosts_gone_no_backups, 1s)},
+     begins_at(24h)},
+    {"no other clock bears the servers' out", 1h, 5s, {no_other_clock, no_host},
+     waits(kWait - 5s + gain(1h + 5s))},
+    {"nor does one that is a day behind", 1h, 5s, {one_clock_at(-24h), no_host},
+     waits(kWait - 5s + gain(1h + 5s))},
+    {"the operator may vouch for them", 1h, 5s, {hosts_clocks_at(9h), trust}, begins_at(1h + 5s)},
+    {"they are 10 s behind another", 1h, 5s, {one_clock_at(1h + 15s), no_host},
+     waits(9s + gain(1h + 5s))},
+    {"that is waited out, and leaves no lead", 1h, 20s,
+     {one_clock_at(1h + 30s), vouched(Word::hosts_gone, 12s)}, begins_at(1h + 20s)},
+    {"one far clock only doubles the wait", 1h, 0s, {one_clock_at(9h)}, waits(2 * kWait + gain(1h))},
+    {"three hosts are waited for", 1h, 0s, {hosts_clocks_at(9h)}, waits(kWait + 8h + gain(1h))},
+    {"they date an era whose servers can't", 1h, kWait + 50s, {walls_in_1970, hosts_clocks_at(9h)},
+     begins_at(9h)},
   };
   // clang-format on
   for (const Case& row : table) EXPECT_EQ(text_of(row.scene().step()), row.step) << row.name;
@@ -161,6 +202,10 @@ TEST(Decide, NamesTheWeakestWordThatHelps) {
   const auto trusting = HasSubstr("`spanclock recover --no-host-survived --trust-wall-clocks`");
   EXPECT_THAT(remedy(1h, {}), AllOf(alone, Not(HasSubstr("still waits"))));
   EXPECT_THAT(remedy(10s, {}), trusting);
+  EXPECT_THAT(remedy(1h, {no_other_clock}), alone);
+  EXPECT_THAT(remedy(1h, {no_other_clock, no_host}), trusting);
+  EXPECT_THAT(remedy(1h, {hosts_clocks_at(1h + 15s)}),
+              AllOf(alone, HasSubstr("10 s behind"), HasSubstr("still waits")));
   EXPECT_THAT(remedy(10s, {no_host}), trusting);
   EXPECT_THAT(remedy(1h, {level_two}), AllOf(trusting, HasSubstr("feature level")));
   EXPECT_THAT(remedy(1h, {level_two}), HasSubstr("no backup"));

@@ -124,11 +124,12 @@ class Launch {
     };
     if (std::ranges::any_of(summarize_sites(view_), readable)) return {};
     // The nodes share one wall clock. Only if it went back must the new era lead it.
+    if (view_.roster.settings.feature_level >= kDatedErasLevel)
+      return achieved(Recover{Word::hosts_gone_no_backups});
     const AdminResult dated = client_.run(Recover{Word::hosts_gone_walls_right}, kLookFor);
     if (dated) return {};
     if (dated.error().kind != AdminError::Kind::refused) return tl::unexpected(dated.error().text);
-    const bool offered = view_.roster.settings.feature_level >= kDatedErasLevel;
-    return achieved(Recover{offered ? Word::hosts_gone_no_backups : Word::hosts_gone});
+    return achieved(Recover{Word::hosts_gone});
   }
 
   Result<> scopes_steered(Word word) {
@@ -136,12 +137,8 @@ class Launch {
     TRY(steering());
     for (const OwnScope& scope : own_scopes(view_)) {
       if (scope.steered && !(scope.steering.tied && word == Word::hosts_gone)) continue;
-      // A word that leaves a wait shows that the wall clock went back.
-      const auto& wait = scope.steering.wait;
-      const bool dated = !scope.steering.word_pending || !wait || wait->left < 2s;
-      if (word == Word::hosts_gone && (!dated || !scope.steering.word_pending))
-        TRY(achieved(word_for(
-            scope, dated ? Word::hosts_gone_walls_right : Word::hosts_gone_no_backups, 0ns)));
+      if (word == Word::hosts_gone && !scope.steering.word_pending)
+        TRY(achieved(word_for(scope, Word::hosts_gone_no_backups, 0ns)));
       return fail("the scope of {} has no time yet{}", scope.title(), waits_text(view_));
     }
     return {};

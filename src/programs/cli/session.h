@@ -25,7 +25,7 @@ class Session {
   void show_strays() { shows_strays_ = true; }
   const Latest& latest() const { return seen_.latest; }
   // The servers that answer are the cluster from now on, whatever they lack.
-  void forget_latest();
+  void take_for_cluster(ClusterView& view);
   // As `run`, but an error stops the command.
   ClusterView achieve(Goal goal);
   void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }

@@ -1,1 +1,1 @@
-spanclock_part(quorum spanclock_cluster)
+spanclock_part(quorum spanclock_cluster spanclock_steering)

@@ -19,7 +19,8 @@ Election::Election(Context& context)
     : context_(&context),
       inquiries_(context),
       catch_up_(context),
-      started_with_(context.store.head().position) {
+      started_with_(context.store.head().position),
+      histories_left_(context.store.histories_left()) {
   // A server that has just started can't tell yet whether there is a steerer. Nor does its note
   // prove that no copy of it ran elsewhere meanwhile, which only the hosts can tell it.
   turns_from_ = context.now + context.timing().listening();
@@ -157,7 +158,9 @@ void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
       Packed(Ack{epoch, beat, sender.via == 0, store.state().incarnation, store.state().promised,
                  store.head().position, store.saved().position, store.state().heard, kFeatureLevel,
                  stall, context_->stalled() ? context_->wall : 0ns,
-                 stall && stall->watch.readers_disagree, !context_->proven}));
+                 stall && stall->watch.readers_disagree, !context_->proven,
+                 stall ? stall->watch.clocks : OtherClocks{},
+                 stall ? store.head().floor : EraFloor{}}));
 }
 
 void Election::on(const Fetched& fetched, const Sender& /*sender*/) {

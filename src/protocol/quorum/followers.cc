@@ -48,7 +48,10 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
   follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
   if (ack.beat >= follower.beat && follower.held == sequence_in(epoch_, ack.held)) {
     follower.stall = ack.stall;
-    if (follower.stall) follower.stall->watch.readers_disagree = ack.readers_disagree;
+    if (follower.stall) {
+      follower.stall->watch.readers_disagree = ack.readers_disagree;
+      follower.stall->watch.clocks = ack.clocks;
+    }
     follower.wall = ack.wall;
   }
 
@@ -271,7 +274,7 @@ Duration Followers::frameless() const {
   return Duration(std::min(context_->membership().reached(counted), reached_in_a_site(counted)));
 }
 
-std::optional<ClusterTime> Followers::wall_bound() const {
+std::optional<ClusterTime> Followers::own_bound_of_most() const {
   const uint64_t reached = context_->membership().reached([&](size_t seat) {
     return stall_at(seat)
         .value_or(StallReport{})
@@ -282,13 +285,24 @@ std::optional<ClusterTime> Followers::wall_bound() const {
   return reached == 0 ? std::nullopt : std::optional{ClusterTime{Duration(reached)}};
 }
 
-// Without a majority no broken clock is outvoted, but too high a bound costs only the date.
+std::optional<ClusterTime> Followers::wall_bound() const {
+  const bool measured = own_bound_of_most() || context_->store.head().floor.carried(usual_wall());
+  return measured ? any_wall_bound() : std::nullopt;
+}
+
+// Without a majority no broken clock is outvoted, but too high a bound costs only the date. The
+// floor's lead comes last, since it may have been measured against other wall clocks.
 std::optional<ClusterTime> Followers::any_wall_bound() const {
-  std::optional<ClusterTime> bound = wall_bound();
+  std::optional<ClusterTime> bound = own_bound_of_most();
   if (bound) return bound;
   for (const size_t seat : context_->membership().succession())
     bound = std::max(bound, stall_at(seat).value_or(StallReport{}).wall_bound);
-  return bound;
+  return bound ? bound : context_->store.head().floor.carried(usual_wall());
+}
+
+Duration Followers::usual_wall() const {
+  return Duration(
+      context_->membership().reached([&](size_t seat) { return wall_at(seat).count(); }));
 }
 
 Duration Followers::wall_at(size_t seat) const {
@@ -301,7 +315,7 @@ ClusterTime Followers::furthest_wall() const {
   const Membership& membership = context_->membership();
   Duration furthest{};
   for (const size_t seat : membership.succession()) furthest = std::max(furthest, wall_at(seat));
-  const Duration usual(membership.reached([&](size_t seat) { return wall_at(seat).count(); }));
+  const Duration usual = usual_wall();
   return ClusterTime{usual == 0ns ? furthest : std::min(furthest, usual + kFurthestWallLead)};
 }
 

@@ -12,6 +12,7 @@
 #include "common/wire/later.h"
 #include "protocol/cluster/silence.h"
 #include "protocol/quorum/change_history.h"
+#include "protocol/quorum/other_clocks.h"
 #include "protocol/quorum/wall_estimate.h"
 #include "protocol/quorum/word.h"
 
@@ -46,6 +47,7 @@ struct HostClaim {
   Duration searching{};           // it may yet find frames elsewhere, and will say so within this
   bool reads_in_a_scope = false;  // narrower than the cluster's, where spans stay readable longer
   std::optional<HostBounds> bounds;
+  Duration wall{};  // as in HostRequest
 };
 
 // The middle of a host's span, aged to the present.
@@ -62,9 +64,6 @@ struct HostTime {
   bool valid() const { return WallEstimate::dated(time.time_since_epoch()); }
 };
 
-// So many hosts, at different addresses, outvote one that is wrong.
-inline constexpr size_t kEnoughHosts = 3;
-
 struct Watch {
   bool listened = false;          // long enough for every host to look for frames and tell
   bool keeps_time = false;        // the server's own span is readable
@@ -76,6 +75,7 @@ struct Watch {
   Epoch epoch = 0;
   // A server has heard just two readers, which can't both be right. Only an `Ack` carries this.
   bool readers_disagree = false;
+  OtherClocks clocks;  // the same holds for these
 
   // `other` was taken `age` ago, and its readers' times have run on since.
   void add(const Watch& other, Duration age);
@@ -105,6 +105,7 @@ class Watcher {
   void hear(const HostClaim& claim, LocalTime now);
   // What the hosts showed before a pause says nothing of the present.
   void listen_again(LocalTime now) { listens_until_ = std::max(listens_until_, now + window_); }
+  void hear_operator(Duration wall, LocalTime now) { clocks_.hear_operator(wall, now); }
   Watch watch(LocalTime now) const;
 
  private:
@@ -121,6 +122,7 @@ class Watcher {
   Duration window_;  // in which every host in reach is heard
   LocalTime listens_until_;
   std::vector<Reader> readers_;  // the latest, at different addresses
+  ClockSample clocks_;
   Address fed_;
   LocalTime fed_until_ = LocalTime::min();
   uint64_t era_ = 0;

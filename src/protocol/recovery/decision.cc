@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "protocol/quorum/admin.h"
 #include "protocol/recovery/remedies.h"
 #include "protocol/recovery/saved_horizon.h"
 
 namespace sc {
 namespace {
+
+constexpr Duration kBehindWorthTelling = 2s;
 
 // The carried time is an upper edge that has widened. That lies at most this far above the time.
 Duration carried_excess(const Era& era) { return 3 * era.refuse; }
@@ -20,12 +23,20 @@ Duration wait_after(const Era& era, Duration hold) {
   return (era.readable_for() + hold) / 50 * 51 + settling(era);
 }
 
-// How far an era that the disks missed may have led the date. A steerer of 0.4.0 leads it by a
-// whole wait, and can have run only if the disks are from below the level.
-Duration unknown_lead(const Era& era, const Settings& settings) {
-  return settings.feature_level < kDatedErasLevel
+// How far stamps may have led the date without the disks' knowing. A steerer of 0.4.0 leads it by a
+// whole wait, and can have run since only if the disks are from below the level.
+Duration unknown_lead(const Era& era, const Settings& settings, const EraFloor& floor) {
+  const bool unrecorded = floor.era.id != 0 && !floor.lead;
+  return settings.feature_level < kDatedErasLevel || unrecorded
              ? wait_after(era, kLongestHold) + SavedHorizon::kFarthestAhead
              : 0ns;
+}
+
+// While nobody steers, the time follows the oscillators, and it may resume with what they gained on
+// the date. Disks of this age may have missed such a stop, as long as an operator's word can
+// bridge.
+Duration gain_over(Duration age, const Era& era) {
+  return std::clamp<Duration>(age, 0ns, 2 * kLongestDownFor) / 1'000'000 * era.oscillator_ppm;
 }
 
 // Where a new era stands, and what each way to it still lacks.
@@ -34,15 +45,19 @@ class Outlook {
   Outlook(const Frame& last, const Settings& settings, const Stall& stall)
       : stall_(&stall),
         // Disks that hold no era may be old copies, so one with the cluster's settings is assumed.
-        era_(stall.era.id != 0 ? stall.era : settings.era(0)),
-        hold_(std::max(last.hold, hold_for(era_, settings))),
-        ahead_(std::clamp(last.saved_horizon - last.horizon, 0ns, SavedHorizon::kFarthestAhead)),
-        lead_(unknown_lead(era_, settings)),
-        newest_(std::max({last.horizon, stall.basis, stall.hosts.basis})),
-        date_(stall.carried ? std::max(stall.wall, *stall.carried - carried_excess(era_))
-                            : stall.wall) {
-    const ClusterTime steered = std::max(last.saved_horizon, newest_);
+        era_(stall.era.id != 0 ? stall.era : settings.era(0)) {
+    EraFloor floor = stall.floor;
+    if (floor.era.id != 0 && floor.era.readable_for() > era_.readable_for()) era_ = floor.era;
+    floor.raise({{}, last.horizon, last.saved_horizon, last.hold});
+    hold_ = std::max(floor.hold, hold_for(era_, settings));
+    ahead_ = std::clamp(floor.saved_horizon - floor.horizon, 0ns, SavedHorizon::kFarthestAhead);
+    lead_ = unknown_lead(era_, settings, floor);
+    newest_ = std::max({floor.horizon, stall.basis, stall.hosts.basis});
+    date_ = std::max(stall.wall, stall.carried.value_or(stall.wall) - carried_excess(era_));
+    const ClusterTime steered = std::max(floor.saved_horizon, newest_);
     if (steered != ClusterTime{}) bound_ = beyond_reads(era_, steered);
+    if (floor.horizon != ClusterTime{}) gain_ = gain_over(date_ - floor.horizon, era_);
+    heed(stall.hosts.clocks, std::max(floor.lead.value_or(0ns), 0ns));
   }
 
   ClusterTime date() const { return date_; }
@@ -52,16 +67,24 @@ class Outlook {
   // bound. A wall clock that is behind never does, so the counters end it as well.
   Duration left_unattended() const {
     const Duration left = wait_after(era_, hold_) + lead_ - stall_->waited;
-    return std::max(left, std::min(bound_ - date_, left + ahead_));
+    return std::max(left + gain_ + behind_, std::min(bound_ - date_, left + ahead_));
   }
 
-  // `vouched` after the word that no host survived.
+  // `vouched` after the word that no host survived. That says nothing of the servers' wall clocks,
+  // so it counts only beside another.
   Duration left_on_word(Duration vouched) const {
-    return std::max(settling(era_) + lead_ - vouched, bound_ - date_);
+    if (!borne_out()) return Duration::max();
+    return std::max(left_on_trust(vouched) + lead_ + behind_, bound_ - date_);
   }
-  Duration left_on_trust(Duration vouched) const { return settling(era_) - vouched; }
+  Duration left_on_trust(Duration vouched) const { return left_without_backups(vouched) + gain_; }
+  Duration left_without_backups(Duration vouched) const { return settling(era_) - vouched; }
 
-  bool word_is_enough() const { return left_on_word(settling(era_)) <= 0ns; }
+  // The command that gives the word brings a clock of its own.
+  bool word_is_enough() const {
+    return lead_ == 0ns && bound_ <= date_ && (borne_out() || !stall_->vouched);
+  }
+  // How far the servers' wall clocks are behind the others, if that is worth telling.
+  Duration walls_behind() const { return behind_ > kBehindWorthTelling ? behind_ : 0ns; }
 
   // Whether the wall clocks can have measured the outage.
   bool can_trust_walls() const {
@@ -74,11 +97,30 @@ class Outlook {
   }
 
  private:
+  bool borne_out() const {
+    return stall_->hosts.clocks.usual >= stall_->wall - 2 * kFurthestWallLead;
+  }
+
+  // Servers' wall clocks that are behind the others pass the last read so much later. Waiting for
+  // that leaves no lead if the others are the wrong ones, and too few of those can only double the
+  // wait. But a date that is below a known frame has surely gone back, and is of no use.
+  void heed(const OtherClocks& others, Duration lead) {
+    if (date_ >= newest_) {
+      const Duration most = wait_after(era_, hold_) + std::max(others.agreed - date_, 0ns);
+      behind_ = std::clamp(others.usual - stall_->wall, 0ns, most);
+    } else if (others.agreed != ClusterTime{}) {
+      bound_ = std::max(bound_, others.agreed + lead);
+    }
+  }
+
   const Stall* stall_;
   Era era_;
-  Duration hold_;
-  Duration ahead_;
-  Duration lead_;
+  Duration hold_{};
+  Duration ahead_{};
+  // How far the date may be below the last read, for each of three reasons.
+  Duration lead_{};
+  Duration gain_{};
+  Duration behind_{};
   ClusterTime newest_;  // the horizon of the newest frame that anyone has shown
   ClusterTime date_;
   ClusterTime bound_;
@@ -94,7 +136,10 @@ Way quickest_way(const Outlook& outlook, const Stall& stall) {
   const Duration unattended = outlook.left_unattended();
   if (!stall.vouched) return {unattended, above_all};
   if (stall.word == Word::never_ran) return {0ns, outlook.bound()};
-  if (stall.word == Word::hosts_gone_no_backups) return {0ns, above_all};
+  if (stall.word == Word::hosts_gone_no_backups) {
+    if (!outlook.can_trust_walls()) return {0ns, above_all};
+    return {outlook.left_without_backups(*stall.vouched), outlook.date()};
+  }
   if (stall.word == Word::hosts_gone_walls_right && outlook.can_trust_walls())
     return {outlook.left_on_trust(*stall.vouched), outlook.date()};
   return {std::min(unattended, outlook.left_on_word(*stall.vouched)), above_all};
@@ -119,9 +164,12 @@ Step decide(const Frame& last, const Settings& settings, const Stall& stall) {
   const Outlook outlook(last, settings, stall);
   const auto [left, start] = quickest_way(outlook, stall);
   if (left > 0ns) {
-    const EraAdvice advice{
-        word_needed(outlook), stall.silent, settings.feature_level < kDatedErasLevel,
-        stall.drifted && stall.frames_lost && stall.word == Word::none, stall.word};
+    const EraAdvice advice{word_needed(outlook),
+                           stall.silent,
+                           settings.feature_level < kDatedErasLevel,
+                           stall.drifted && stall.frames_lost && stall.word == Word::none,
+                           stall.word,
+                           outlook.walls_behind()};
     const auto wait = wait_in(stall.cause, stall.waited, left, advice);
     return wait ? Step{*wait} : Listen{};
   }

@@ -4,8 +4,9 @@
 //
 // No era begins ahead of the *date*: the furthest wall clock, plus any lead that the disks know of.
 // So an era that restored disks have missed kept to the date too, and the date is above all its
-// reads once they have ended. Disks that are the last ones written need no wall clock: their
-// *bound* is above every read that known frames allow. docs/safety.md has the argument.
+// reads once they have ended. Whatever may have put the date further behind is waited out, second
+// for second. Disks that are the last ones written need no wall clock: their *bound* is above every
+// read that known frames allow. docs/safety.md has the argument.
 
 #include <optional>
 #include <string>
@@ -14,6 +15,7 @@
 
 #include "protocol/cluster/outage.h"
 #include "protocol/cluster/status.h"
+#include "protocol/quorum/era_floor.h"
 #include "protocol/quorum/watch.h"
 #include "protocol/steering/frame.h"
 
@@ -31,6 +33,7 @@ struct Stall {
   Era era;               // the latest that the frame or an anchor's span is of; id 0: none
   ClusterTime basis;     // the newest that an anchor has shown
   bool drifted = false;  // enough of a site's have spans that only the outage has made too wide
+  EraFloor floor;        // of all the registers that the servers have held since that frame
 
   ClusterTime wall;                            // the furthest
   std::optional<ClusterTime> carried;          // the disks' upper edge, moved on by wall clocks

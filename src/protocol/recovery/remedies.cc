@@ -13,7 +13,7 @@ bool ends_by_an_era(Outage::Cause cause) {
 }
 
 std::string era_remedy(const EraAdvice& advice) {
-  const auto& [needed, silent, old_level, may_go_on, given] = advice;
+  const auto& [needed, silent, old_level, may_go_on, given, walls_behind] = advice;
   const bool trusting = needed == Word::hosts_gone_walls_right;
   if (ends_old_spans(given) && (!trusting || given == needed)) {
     return "wait: the servers have your word, and no other would help. Set their wall clocks right "
@@ -50,6 +50,12 @@ std::optional<Wait> wait_in(Outage::Cause cause, Duration so_far, Duration left,
           ". The wait is longer until the feature level is {}, so raise that "
           "once the time is back",
           kDatedErasLevel);
+    }
+    if (advice.walls_behind > 0ns) {
+      remedy += fmt::format(
+          ". The servers' wall clocks are {} s behind the hosts' or the operator's, and the era "
+          "still waits for that unless you vouch for them. First set those right that are wrong",
+          advice.walls_behind / 1s);
     }
     return Wait{why + "; a new era begins once every older span must be past the refusal limit",
                 std::move(remedy), so_far, left};

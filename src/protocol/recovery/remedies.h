@@ -20,6 +20,7 @@ struct EraAdvice {
   bool old_level = false;                      // the wait is longer, below kDatedErasLevel
   bool may_go_on = false;                      // in the same era, on the word that nobody steered
   Word given = Word::none;
+  Duration walls_behind{};  // the servers', behind other clocks
 };
 
 // Nothing where the quorum has the better account.

@@ -53,6 +53,7 @@ class ClusterSteerer final : private Mandate {
   Steerer steerer_;
   Eras eras_;
   SavedHorizon saved_horizon_;
+  Duration saved_lead_ = steerer_.frame().lead.value_or(0ns);
   std::optional<LocalTime> founding_since_;
   std::optional<DownFor> word_;      // an operator's, which came before this round's probes
   std::optional<DownFor> credited_;  // by the newest frame, until that is committed

@@ -18,7 +18,8 @@ struct ScopeWatch {
   }
 
   void fields(auto& visit) {
-    visit(seen.keeps_time, seen.readers, seen.readers_disagree, seen.era, seen.basis, later());
+    visit(seen.keeps_time, seen.readers, seen.readers_disagree, seen.era, seen.basis,
+          later(seen.clocks));
   }
   bool valid() const { return seen.valid(); }
 };

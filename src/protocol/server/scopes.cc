@@ -99,9 +99,10 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   if (!claimed) return false;
   claimed->wall = wall_;
   const bool frameless = !claim.news || claim.counts != PerCount<uint64_t>{};
-  if (frameless && (seat.watcher || seat.keeps_time)) {
+  if (frameless) {
     ScopeWatch watch{seat.watcher ? seat.watcher->watch(now_) : Watch{}};
     watch.seen.keeps_time = seat.keeps_time;
+    watch.seen.clocks = clocks_.at(now_, now_ - kHostsReturnIn);
     claimed->watch = encode(watch);
   }
   if (seat.oldest && seat.oldest->basis <= claim.tied_at) claimed->survivor = seat.oldest->from;
@@ -123,6 +124,7 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
 }
 
 void Scopes::hear_host(ScopeKey key, const HostClaim& claim) {
+  clocks_.hear_host(claim.from, claim.clock, claim.wall, now_);
   const auto seat = seats_.find(key);
   if (seat == seats_.end() || !roster_) return;
   auto& watcher = seat->second.watcher;

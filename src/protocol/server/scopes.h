@@ -99,6 +99,7 @@ class Scopes {
   bool unreadable_;
   std::map<ScopeKey, Seat> seats_;
   std::shared_ptr<const Roster> roster_;
+  ClockSample clocks_;
   LocalTime now_;
   ClusterTime wall_;
   // When the table was written, and the view's `latest` and `steers`.

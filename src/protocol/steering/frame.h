@@ -128,6 +128,8 @@ struct Frame {
   std::optional<SteeringGap> gap;
   // Of an opened frame, and never sent: how much room every limit so far has left the old pins.
   Duration credit{};
+  // Of the cluster's time over the anchors' usual wall clock. Releases up to 0.5.0 don't say.
+  std::optional<Duration> lead;
 
   const Timeline* timeline(Scope scope, ScopeId id) const;
   // Whether this frame made the row's pin.
@@ -140,12 +142,13 @@ struct Frame {
 
   void fields(auto& visit) {
     visit(era, horizon, saved_horizon, not_before, hold, anchors, timelines,
-          later(scope_offset, has_every_scope, gap));
+          later(scope_offset, has_every_scope, gap, lead));
   }
   bool valid() const {
     return plausible(horizon) && plausible(saved_horizon) && plausible(not_before) && hold >= 0ns &&
            hold <= kLongestHold && anchors.size() <= kMostAnchors && scope_offset >= 0ns &&
-           scope_offset < 24h;
+           scope_offset < 24h && lead.value_or(0ns) > -kLargestDuration &&
+           lead.value_or(0ns) < kLargestDuration / 4 * 3;
   }
 };
 

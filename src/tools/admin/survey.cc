@@ -42,10 +42,22 @@ bool is_probing(const ServerStatus& status) {
   return !status.unheard.empty() || !status.drops_large_to.empty();
 }
 
+quorum::ChangeHistory history_in(const ClusterView& view) {
+  return decode<quorum::WholeHistory>(view.freshest()->history).value().history;
+}
+
+bool lacks(const quorum::ChangeHistory& history, const Latest& latest) {
+  return history.lacks({.saved = latest.saved, .branches = {{latest.branch}}});
+}
+
 }  // namespace
 
+bool Latest::is_lacking_in(const ClusterView& view) const {
+  return view.freshest() != nullptr && lacks(history_in(view), *this);
+}
+
 Latest Latest::of(const ClusterView& view) {
-  const auto history = decode<quorum::WholeHistory>(view.freshest()->history).value().history;
+  const auto history = history_in(view);
   Latest latest{.saved = history.saved};
   for (const Member& member : view.roster.members)
     latest.addresses.insert({member.address.text(), member.wan_address.text()});
@@ -142,8 +154,7 @@ bool Survey::shows_strays() const {
   };
   const Answer* source = best_informed();
   if (source == nullptr || latest_.saved == 0 || view_.statuses.empty()) return false;
-  return source->history.lacks({.saved = latest_.saved, .branches = {{latest_.branch}}}) &&
-         std::ranges::none_of(view_.roster.members, is_latest);
+  return lacks(source->history, latest_) && std::ranges::none_of(view_.roster.members, is_latest);
 }
 
 bool Survey::is_among_latest(const Answer& answer) const {

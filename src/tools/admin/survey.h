@@ -30,6 +30,7 @@ struct Latest {
   Epoch branch = 0;                 // of the last of those
 
   static Latest of(const ClusterView& view);  // one with a steerer
+  bool is_lacking_in(const ClusterView& view) const;
   bool operator==(const Latest&) const = default;
 };
 
