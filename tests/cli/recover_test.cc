@@ -131,7 +131,7 @@ TEST(Recover, SkipsTheWaitOnlyOnTheWordThatStatusNamesAndKeepsTheDate) {
   EXPECT_THAT(cluster.admin({"status"}).out, Not(HasSubstr("lead the date")));
 }
 
-TEST(Recover, TrustsWallClocksWithADiskThatMissedAnEraOnlyIfNoneCanHaveLed) {
+TEST(Recover, TrustsNoWallClocksWithADiskThatMissedAnEra) {
   for (const bool old_level : {true, false}) {
     TestCluster cluster({.servers = 1});
     if (old_level) lower_feature_level(cluster);
@@ -145,8 +145,7 @@ TEST(Recover, TrustsWallClocksWithADiskThatMissedAnEraOnlyIfNoneCanHaveLed) {
     cluster.start("s1");
     ASSERT_TRUE(
         eventually([&] { return ended(cluster.admin({"status"}), 0, "--no-host-survived"); }));
-    EXPECT_TRUE(
-        ended(cluster.admin(kTrusting), old_level ? 1 : 0, old_level ? "old copies" : "Recovered"));
+    EXPECT_TRUE(ended(cluster.admin(kTrusting), 1, "old copies"));
   }
 }
 

@@ -33,8 +33,9 @@ with World() as w:
         hosts()
         if word:
             until(lambda: w.status().get("steerer"), 20, "no steerer")
+            flags = ("--no-host-survived", "--yes") if disks else AT_ONCE
             until(
-                lambda: w.admin("recover", *AT_ONCE).returncode == 0,
+                lambda: w.admin("recover", *flags).returncode == 0,
                 20,
                 "recover fails",
             )

@@ -1,7 +1,8 @@
-"""Right: `recover --no-host-survived --trust-wall-clocks` begins an era above those that restored
-disks have missed (O12; runbook, "Every server has rebooted"), so stamps never go back (B1, C4).
+"""Right: `recover --no-host-survived --trust-wall-clocks` is refused on disks that are known to
+have missed an era (O12; runbook, "Every server has rebooted"), and without the second flag stamps
+never go back (B1, C4).
 Trigger: every machine reboots and the disks go back to the files from `init`. The control puts back
-a later backup of the first era instead."""
+a backup of the last era instead."""
 import sys
 import time
 
@@ -30,8 +31,6 @@ with World() as w:
     w.healthy()
     reading()
     time.sleep(2)
-    if control:
-        backup = {s: w.state(s).read_bytes() for s in S}
 
     # A power cut, and the runbook's way on.
     w.power_off(*S, *H)
@@ -46,6 +45,8 @@ with World() as w:
     reading()
     w.healthy()
     time.sleep(1)
+    if control:
+        backup = {s: w.state(s).read_bytes() for s in S}
 
     # Another, in which the disks are lost.
     w.power_off(*S, *H)
@@ -59,12 +60,13 @@ with World() as w:
         f"recover exits {done.returncode}:",
         done.stdout.strip() or done.stderr.strip().splitlines()[-1],
     )
-    if done.returncode == 0:
-        reading()
+    if done.returncode != 0:
+        w.admin("recover", "--no-host-survived", "--yes", "--timeout", 15)
+    reading()
     time.sleep(1)
     count, worst = disorder(w.reads)
     verdict(
-        done.returncode or count,
+        done.returncode != (0 if control else 1) or count,
         (
             f"--trust-wall-clocks on restored disks: exit {done.returncode}; "
             f"{count} of {len(w.reads)} reads lie below earlier ones, by up to {worst / 1000:.1f} s"
