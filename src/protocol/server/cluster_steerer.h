@@ -46,6 +46,7 @@ class ClusterSteerer final : private Mandate {
 
   std::optional<ClusterTime> steered_until(const Frame& last,
                                            const std::vector<ProbeReply>& replies);
+  bool lacks_a_running_site(const std::vector<ProbeReply>& replies) const;
   bool awaits_sites(const Frame& first, const std::vector<ProbeReply>& replies);
 
   Quorum* quorum_;
@@ -55,6 +56,7 @@ class ClusterSteerer final : private Mandate {
   SavedHorizon saved_horizon_;
   Duration saved_lead_ = steerer_.frame().lead.value_or(0ns);
   std::optional<LocalTime> founding_since_;
+  std::optional<LocalTime> word_since_;
   std::optional<DownFor> word_;      // an operator's, which came before this round's probes
   std::optional<DownFor> credited_;  // by the newest frame, until that is committed
   // Of the step that is under way.
