@@ -142,9 +142,23 @@ class Director:
         drift_per_ms = self.status["drift_bound_ppm"] or 0
         return self.serves(max(4.5 * MS - 2 * self.plan.poll_ms * drift_per_ms, 500 * drift_per_ms))
 
+    def mend_wall_clocks(self) -> None:
+        """Episodes leave them hours apart, and `status` asks for this before an era can begin."""
+        cluster = self.cluster
+        if "behind the hosts'" in str(self.status["waits"]):
+            date = max(cluster.walls[server.machine] for server in self.members)
+            for host in cluster.hosts:
+                if cluster.walls[host.machine] > date:
+                    cluster.bend(host, "wall", date - cluster.walls[host.machine])
+
     def await_health(self) -> None:
+        def attended() -> bool:
+            healthy = self.healthy()
+            self.mend_wall_clocks()
+            return healthy
+
         try:
-            self.wait_for(self.healthy, "health")
+            self.wait_for(attended, "health")
         except Stuck:
             if self.status["waits"] or not self.serves():
                 raise
