@@ -11,5 +11,6 @@ serves all of them.
 
 **Cost.** A span in a scope that the host's lists don't cover no longer proves anything.
 
-**Test.** 
+**Test.** `tests/cases/ledgers/clear_cluster_span_hides_sites_window.py`. With this fix alone it was still wrong in 3 runs of
+20, in which the site's window began too late as well. That was the agent's fault. The rule itself is in
 `Lists.EachScopesSpanIsJudgedByThatScopesList`.
