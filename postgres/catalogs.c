@@ -45,16 +45,16 @@ bool is_schema_renamed(Oid schema, Snapshot snapshot) {
          get_namespace_oid(NameStr(ROW_AT(Form_pg_namespace, rows, 0)->nspname), true) != schema;
 }
 
-static LOCKTAG tag_of(Oid catalog, Oid id) {
-  /* No statement can take one of these, as with those in proposals.c. */
-  static const uint16 kObjectLock = 0x5344;
+LOCKTAG own_lock(LockKind kind, uint32 high, uint32 low) {
   LOCKTAG tag;
-  SET_LOCKTAG_ADVISORY(tag, MyDatabaseId, catalog, id, kObjectLock);
+  SET_LOCKTAG_ADVISORY(tag, MyDatabaseId, high, low, kind);
+  /* DISCARD ALL releases every lock of the users' method, even in the middle of a transaction. */
+  tag.locktag_lockmethodid = DEFAULT_LOCKMETHOD;
   return tag;
 }
 
 static bool acquire(Oid catalog, Oid id, LOCKMODE mode, bool waits) {
-  const LOCKTAG tag = tag_of(catalog, id);
+  const LOCKTAG tag = own_lock(kObjectLock, catalog, id);
   const bool is_held = LockAcquire(&tag, mode, false, !waits) != LOCKACQUIRE_NOT_AVAIL;
   AcceptInvalidationMessages();
   return is_held;
@@ -67,7 +67,7 @@ bool try_lock_object(Oid catalog, Oid id, LOCKMODE mode) {
 }
 
 void await_object(Oid catalog, Oid id, LOCKMODE mode) {
-  const LOCKTAG tag = tag_of(catalog, id);
+  const LOCKTAG tag = own_lock(kObjectLock, catalog, id);
   lock_object(catalog, id, mode);
   LockRelease(&tag, mode, false);
 }

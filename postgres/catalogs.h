@@ -6,7 +6,7 @@
 
 #include <access/htup_details.h>
 #include <nodes/pg_list.h>
-#include <storage/lockdefs.h>
+#include <storage/lock.h>
 #include <utils/snapshot.h>
 
 /* Copies of a catalog's rows that have `value` in the column `first` and `other` in `second`. A
@@ -30,7 +30,13 @@ bool is_definition(Oid catalog);
 /* Whether the schema has another name in the snapshot than the caches give it. */
 bool is_schema_renamed(Oid schema, Snapshot snapshot);
 
-/* A lock of the extension's own, until the transaction ends. */
+/* SQL's advisory locks are of the kinds 1 and 2. */
+typedef enum { kFloorLock = 0x5343, kObjectLock = 0x5344 } LockKind;
+
+/* Names a lock of the extension's own, which no statement can take or release. */
+LOCKTAG own_lock(LockKind kind, uint32 high, uint32 low);
+
+/* Takes one on an object, until the transaction ends. */
 void lock_object(Oid catalog, Oid id, LOCKMODE mode);
 bool try_lock_object(Oid catalog, Oid id, LOCKMODE mode);
 /* Waits for that lock, and doesn't keep it. */

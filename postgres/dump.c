@@ -11,16 +11,22 @@
 #include <catalog/pg_namespace.h>
 #include <fmgr.h>
 #include <miscadmin.h>
+#include <storage/lmgr.h>
 #include <utils/acl.h>
 #include <utils/lsyscache.h>
 #include <utils/snapmgr.h>
 
 #include "catalogs.h"
+#include "clock.h"
+#include "gaps.h"
+#include "guard.h"
 #include "ledgers.h"
+#include "manifest.h"
 #include "marks.h"
 #include "proposals.h"
 #include "rows.h"
 #include "tables.h"
+#include "values.h"
 
 /* Of the commits that have ended by now, but that the dump's transaction doesn't see. */
 static int64 lowest_unseen_stamp(void) {
@@ -73,11 +79,16 @@ static bool had_other_name(Oid schema) {
   return false;
 }
 
+/* Any role may make the dump's check, so it keeps locks only for what that role could dump. */
+static bool may_read(Oid table) {
+  bool is_dropped = false;
+  return pg_class_aclcheck_ext(table, GetUserId(), ACL_SELECT, &is_dropped) == ACLCHECK_OK;
+}
+
 static bool was_renamed(const FormData_pg_class* then, const FormData_pg_class* now) {
   /* pg_dump's locks keep the other names from now on, but not this one. A rename waits for it
    * (guard.c). The dump doesn't wait, as a deadlock with a parallel one would go unnoticed. */
-  if (pg_class_aclcheck(now->oid, GetUserId(), ACL_SELECT) == ACLCHECK_OK &&
-      !try_lock_object(NamespaceRelationId, now->relnamespace, ShareLock))
+  if (may_read(now->oid) && !try_lock_object(NamespaceRelationId, now->relnamespace, ShareLock))
     return true;
   return strcmp(NameStr(then->relname), NameStr(now->relname)) != 0 ||
          then->relnamespace != now->relnamespace ||
@@ -114,6 +125,24 @@ static bool was_rewritten(const FormData_pg_class* then, const FormData_pg_class
          (hides_all_rows(now->oid, GetActiveSnapshot()) || shows_later_rows(now->oid));
 }
 
+/* pg_dump describes a row type as its snapshot has it, but copies the values as they are by then,
+ * and takes no lock on the type. */
+static void refuse_changed_types(Oid table) {
+  const List* types = may_read(table) ? row_types_in(table) : NIL;
+  for (int i = 0; i < list_length(types); ++i) {
+    const Oid type = list_nth_oid(types, i);
+    const FormData_pg_class* then = class_of(type, GetActiveSnapshot());
+    const FormData_pg_class* now =
+        ConditionalLockRelationOid(type, AccessShareLock) ? class_of(type, NULL) : NULL;
+    if (then && (!now || now->relnatts != then->relnatts))
+      ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+              errmsg("the type \"%s\" was altered after this dump began, so a ledger's rows might "
+                     "not be restored",
+                     NameStr(then->relname)),
+              errhint("Dump again."));
+  }
+}
+
 /* pg_dump takes its snapshot before its locks, and copies by the names in that snapshot. A table
  * that was rewritten in between shows other rows, and a name may have come to mean something else.
  */
@@ -129,6 +158,7 @@ static void refuse_changed_ledgers(void) {
                  "column was renamed, so the dump might not have its rows",
                  NameStr(now->relname)),
           errhint("Dump again."));
+    if (then) refuse_changed_types(then->oid);
   }
 }
 
@@ -163,12 +193,25 @@ static void refuse_rewritten_on_standby(Table table) {
             errhint("Dump again."));
 }
 
-/* Null if it lacks no commit that has begun. Those that are under way are looked for first, so that
- * one which ends meanwhile is found in spanclock.commits. A standby doesn't know them, and a server
- * that was just promoted has yet to write its gap: for both, only the closed time is sure. For a
- * subscriber to the stamps, no time is. */
+/* A time up to which every commit has ended, and is here. A standby doesn't know those that are
+ * under way, and a server that was just promoted has yet to write its gap: both go by the marks
+ * alone. */
+static int64 held_up_to(void) {
+  const int64 closed_ns = peek_marks().closed_ns;
+  const int64 marked_ns = closed_ns == kNeverUsed ? restored_up_to(GetActiveSnapshot()) : closed_ns;
+  if (marked_ns == kPartlyRestored) return kNeverUsed;
+  if (RecoveryInProgress() || is_on_new_timeline()) return marked_ns;
+  const int64 past_ns = await_next_sync();
+  const int64 under_way_ns = await_floors(PG_INT64_MIN);
+  return Min(Max(marked_ns, past_ns), under_way_ns - 1);
+}
+
+/* The original may commit at any time after it. The commits that are under way are looked for
+ * first, so that one which ends meanwhile is found in spanclock.commits. For a subscriber to the
+ * stamps, no time is sure. */
 PG_FUNCTION_INFO_V1(sql_dump_is_whole_to);
 Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
+  if (RecoveryInProgress()) lock_schema_names(AccessShareLock);
   /* What it then emptied or changed may be no ledger any more. */
   if (misses_a_discard(GetActiveSnapshot()))
     ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
@@ -179,11 +222,7 @@ Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
   refuse_changed_ledgers();
   refuse_changed_former_ledgers();
   if (may_lack_published_commits()) PG_RETURN_INT64(PG_INT64_MIN);
-  const int64 under_way_ns = RecoveryInProgress() || is_on_new_timeline()
-                                 ? peek_marks().closed_ns + 1
-                                 : await_floors(PG_INT64_MIN);
+  const int64 held_ns = held_up_to();
   const int64 unseen_ns = lowest_unseen_stamp();
-  const int64 lacking_ns = Min(under_way_ns, unseen_ns);
-  if (lacking_ns == PG_INT64_MAX) PG_RETURN_NULL();
-  PG_RETURN_INT64(lacking_ns - 1);
+  PG_RETURN_INT64(Min(held_ns, unseen_ns - 1));
 }

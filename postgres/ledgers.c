@@ -81,6 +81,10 @@ List* ledger_tables(void) {
   return tables;
 }
 
+bool is_unguarded(Oid table) {
+  return get_attnum(table, "txn") > 0 && !is_own_table(table) && !is_in_ledger(table);
+}
+
 bool has_unguarded_table(void) {
   const List* ledgers = ledger_tables();
   List* tables = catalog_rows(RelationRelationId, InvalidOid, NULL, 0, 0, 0, 0);
@@ -88,9 +92,7 @@ bool has_unguarded_table(void) {
   for (int i = 0; !found && i < list_length(tables); ++i) {
     const FormData_pg_class* table = ROW_AT(Form_pg_class, tables, i);
     found = table->relkind == RELKIND_RELATION && table->relpersistence != RELPERSISTENCE_TEMP &&
-            get_attnum(table->oid, "txn") > 0 && !is_own_table(table->oid) &&
-            !list_member_oid(ledgers, table->oid) &&
-            !is_in_ledger(table->oid); /* it may be newer than the list */
+            !list_member_oid(ledgers, table->oid) && is_unguarded(table->oid);
   }
   list_free_deep(tables);
   return found;

@@ -25,8 +25,11 @@ List* ledger_tables(void);
 /* The same as a snapshot has them, with the temporary ones. */
 List* ledger_tables_in(Snapshot snapshot);
 
-/* Whether numbers may be kept where no trigger guards them: some table has the column txn and is no
- * ledger, or there is no ledger at all. */
+/* Whether the table has the column txn, and is no ledger. */
+bool is_unguarded(Oid table);
+
+/* Whether numbers may be kept where no trigger guards them: there is such a table, or no ledger at
+ * all. */
 bool has_unguarded_table(void);
 
 /* Whether the trigger calls any of the extension's functions. */

@@ -1,9 +1,14 @@
 #include "partitions.h"
 
+#include <catalog/namespace.h>
+#include <catalog/partition.h>
+#include <commands/tablecmds.h>
 #include <storage/lmgr.h>
 #include <storage/proc.h>
 #include <utils/guc.h>
 #include <utils/lsyscache.h>
+
+#include "ledgers.h"
 
 /* Writers queue behind the wait. */
 enum { kLongestWaitMs = 500 };
@@ -30,4 +35,15 @@ void lock_out_readers(Oid parent) {
   LockRelationOid(parent, AccessExclusiveLock);
   error_context_stack = context.previous;
   AtEOXact_GUC(true, level);
+}
+
+void lock_before_attach(AlterTableStmt* command) {
+  /* These two check the user's rights, and take the locks that the command would. */
+  const Oid parent = AlterTableLookupRelation(command, AlterTableGetLockLevel(command->cmds));
+  if (!OidIsValid(get_default_partition_oid(parent)) || !is_in_ledger(parent)) return;
+  const PartitionCmd* attach = (PartitionCmd*)linitial_node(AlterTableCmd, command->cmds)->def;
+  RangeVarGetRelidExtended(attach->name, AccessExclusiveLock, 0, RangeVarCallbackOwnsRelation,
+                           NULL);
+  lock_out_readers(parent);
+  lock_out_readers(get_default_partition_oid(parent));
 }

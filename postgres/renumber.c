@@ -16,15 +16,19 @@
 #include <utils/rel.h>
 #include <utils/snapmgr.h>
 
+bool is_dead(HeapTuple row, Buffer buffer, TransactionId horizon) {
+  LockBuffer(buffer, BUFFER_LOCK_SHARE);
+  const bool dead = HeapTupleSatisfiesVacuum(row, horizon, buffer) == HEAPTUPLE_DEAD;
+  LockBuffer(buffer, BUFFER_LOCK_UNLOCK);
+  return dead;
+}
+
 /* A copy, or NULL if no transaction can see it. It is not linked to the row's other versions: a
  * ledger has no updates that would follow the link, and the rewrite would hold each old version in
  * memory until it met the next. */
 static HeapTuple lone_version(HeapTuple row, Buffer buffer, TransactionId horizon) {
-  LockBuffer(buffer, BUFFER_LOCK_SHARE);
-  HeapTuple copy =
-      HeapTupleSatisfiesVacuum(row, horizon, buffer) == HEAPTUPLE_DEAD ? NULL : heap_copytuple(row);
-  LockBuffer(buffer, BUFFER_LOCK_UNLOCK);
-  if (!copy) return NULL;
+  if (is_dead(row, buffer, horizon)) return NULL;
+  HeapTuple copy = heap_copytuple(row);
   copy->t_data->t_ctid = copy->t_self;
   copy->t_data->t_infomask &= ~HEAP_UPDATED;
   return copy;

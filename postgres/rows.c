@@ -12,6 +12,7 @@
 #include <miscadmin.h>
 #include <replication/logicalworker.h>
 #include <storage/lmgr.h>
+#include <storage/proc.h>
 #include <utils/acl.h>
 #include <utils/fmgroids.h>
 #include <utils/lsyscache.h>
@@ -20,23 +21,35 @@
 
 #include "catalogs.h"
 #include "commit.h"
+#include "gaps.h"
+#include "instance.h"
 #include "ledgers.h"
 #include "marks.h"
 #include "proposals.h"
 #include "renumber.h"
 #include "tables.h"
 
-/* Whether the table itself has a row whose number `counts`, or any row if that is NULL. */
+/* A version that was rolled back may have other columns than the table has now, so its values must
+ * not be read. */
+static bool was_rolled_back(Relation table, TupleTableSlot* row) {
+  return is_dead(ExecFetchSlotHeapTuple(row, false, NULL), ((BufferHeapTupleTableSlot*)row)->buffer,
+                 table->rd_rel->relfrozenxid);
+}
+
+/* Whether the table itself has a row whose number `counts`, or any row if that is NULL. Then no
+ * value is read, so it also works while ALTER TABLE has changed the columns but not yet the rows.
+ * With SnapshotAny, it reads each version that some snapshot could see. */
 static bool find_row(Oid id, LOCKMODE mode, Snapshot snapshot, bool (*counts)(int64)) {
-  if (get_rel_relkind(id) != RELKIND_RELATION) return false;
-  Relation table = table_open(id, mode);
-  const AttrNumber txn = get_attnum(id, "txn");
+  Relation table = get_rel_relkind(id) == RELKIND_RELATION ? try_table_open(id, mode) : NULL;
+  if (!table) return false;
+  const AttrNumber txn = counts ? get_attnum(id, "txn") : InvalidAttrNumber;
   TupleTableSlot* row = table_slot_create(table, NULL);
   TableScanDesc scan = table_beginscan(table, snapshot, 0, NULL);
   bool found = false;
   int64 harmless = PG_INT64_MIN; /* a transaction's rows tend to be neighbours */
   while (!found && table_scan_getnextslot(scan, ForwardScanDirection, row)) {
     CHECK_FOR_INTERRUPTS();
+    if (snapshot == SnapshotAny && TTS_IS_BUFFERTUPLE(row) && was_rolled_back(table, row)) continue;
     bool is_null = false;
     const int64 number = txn > 0 ? DatumGetInt64(slot_getattr(row, txn, &is_null)) : 0;
     found = !counts || ((number != harmless || number == PG_INT64_MIN) && counts(number));
@@ -118,6 +131,16 @@ static void lock_old_stamps(bool deletes) {
               deletes ? RowExclusiveLock : ShareLock);
 }
 
+void keep_used_stamps(void) {
+  /* The ledgers' locks come first, as they do for a command that admits rows. */
+  const List* tables = ledger_tables();
+  for (int i = 0; i < list_length(tables); ++i)
+    if (get_rel_relkind(list_nth_oid(tables, i)) == RELKIND_RELATION)
+      LockRelationOid(list_nth_oid(tables, i), AccessShareLock);
+  lock_old_stamps(true);
+  require_stamps(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION);
+}
+
 void admit_rows(Oid table) {
   const List* parts = find_all_inheritors(table, NoLock, NULL);
   for (int i = 0; i < list_length(parts); ++i) require_idle(list_nth_oid(parts, i));
@@ -160,6 +183,18 @@ static bool has_own_number(const TriggerData* insert) {
          DatumGetInt64(slot_getattr(insert->tg_trigslot, column, &is_null)) == txn_number_if_any();
 }
 
+/* A subscriber to the stamps gives no snapshots, so if it never has, a publisher's rows change
+ * none. The floor makes the first snapshot after a takeover wait for them. */
+static bool takes_published_rows(void) {
+  static LocalTransactionId allowed_in;
+  if (!IsLogicalWorker()) return false;
+  if (allowed_in == MyProc->lxid) return true;
+  announce_published_stamps();
+  if (!subscribes_to_stamps() || may_have_given_snapshots()) return false;
+  allowed_in = MyProc->lxid;
+  return true;
+}
+
 /* A parallel restore may empty and fill a partition after it has made the ledger's triggers. */
 static bool is_harmless(const TriggerData* change) {
   const Oid table = RelationGetRelid(change->tg_relation);
@@ -167,7 +202,7 @@ static bool is_harmless(const TriggerData* change) {
     /* Only that kind has the row, and doesn't drop it by returning NULL. */
     if (!TRIGGER_FIRED_FOR_ROW(change->tg_event) || !TRIGGER_FIRED_AFTER(change->tg_event))
       return false;
-    if (!has_own_number(change)) return may_restore();
+    if (!has_own_number(change)) return may_restore() || takes_published_rows();
     note_ledger_write();
     return true;
   }
@@ -187,65 +222,4 @@ Datum sql_refuse_change(PG_FUNCTION_ARGS) {
                  RelationGetRelationName(change->tg_relation)),
           errhint("Only add rows, and leave the column txn to its default. A publication that "
                   "feeds a ledger must leave that column out."));
-}
-
-/* Any role may put a trigger function on a table of its own. */
-static void require_trigger_of(Table table, FunctionCallInfo fcinfo) {
-  if (!CALLED_AS_TRIGGER(fcinfo) ||
-      RelationGetRelid(((TriggerData*)fcinfo->context)->tg_relation) != find_table(table, NoLock))
-    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-            errmsg("only a trigger of Spanclock's own tables may call this"));
-}
-
-PG_FUNCTION_INFO_V1(sql_keep_used_stamps);
-Datum sql_keep_used_stamps(PG_FUNCTION_ARGS) {
-  require_trigger_of(kCommits, fcinfo);
-  lock_old_stamps(true);
-  require_stamps(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION);
-  PG_RETURN_POINTER(NULL);
-}
-
-/* A subscriber to the stamps gives no snapshots, so it may go on taking them. */
-PG_FUNCTION_INFO_V1(sql_refuse_other_stamps);
-Datum sql_refuse_other_stamps(PG_FUNCTION_ARGS) {
-  require_trigger_of(kCommits, fcinfo);
-  if (!IsLogicalWorker() && !may_restore())
-    ereport(ERROR, errcode(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION),
-            errmsg("this database is in use, so only its own commits may add stamps"),
-            errdetail("Their numbers could be those of its own transactions."),
-            errhint("Restore into a new database, and don't use it until that has ended."));
-  if (!IsLogicalWorker()) note_restored_stamps();
-  PG_RETURN_POINTER(NULL);
-}
-
-/* A subscriber may take writes of its own, and must not give out its publisher's numbers. */
-PG_FUNCTION_INFO_V1(sql_note_published_stamp);
-Datum sql_note_published_stamp(PG_FUNCTION_ARGS) {
-  require_trigger_of(kCommits, fcinfo);
-  const TriggerData* event = (TriggerData*)fcinfo->context;
-  if (IsLogicalWorker() && event->tg_trigslot) {
-    const int64 txn = DatumGetInt64(slot_getattr(event->tg_trigslot, 1, &(bool){false}));
-    if (is_foreign(txn)) {
-      raise_txn_base(txn);
-      note_subscription();
-      /* It may be prepared, and outlast the subscription. The publisher's slot decides that. */
-      announce_published_stamps();
-    }
-  }
-  PG_RETURN_POINTER(event->tg_trigtuple);
-}
-
-PG_FUNCTION_INFO_V1(sql_keep_own_timescale);
-Datum sql_keep_own_timescale(PG_FUNCTION_ARGS) {
-  require_trigger_of(kTimescale, fcinfo);
-  const TriggerData* event = (TriggerData*)fcinfo->context;
-  if (!IsLogicalWorker()) PG_RETURN_POINTER(event->tg_trigtuple);
-  if (TRIGGER_FIRED_BY_INSERT(event->tg_event)) {
-    if (find_row(RelationGetRelid(event->tg_relation), NoLock, SnapshotSelf, NULL))
-      PG_RETURN_POINTER(NULL);
-    note_copied_scope();
-  } else if (!give_up_copied_scope(HeapTupleHeaderGetRawXmin(event->tg_trigtuple->t_data))) {
-    PG_RETURN_POINTER(NULL);
-  }
-  PG_RETURN_POINTER(event->tg_trigtuple);
 }

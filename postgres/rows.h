@@ -22,6 +22,9 @@ bool has_committed_rows(Oid id);
 /* Fails with this SQLSTATE unless each row of each ledger has its stamp. It reads them all. */
 void require_stamps(int code);
 
+/* For a transaction that has deleted stamps. Fails if a ledger needs any of them. */
+void keep_used_stamps(void);
+
 /* For a table that has just become a ledger, or a partition of one. Fails if its rows would show in
  * a past snapshot. */
 void admit_rows(Oid table);

@@ -178,6 +178,27 @@ class Logical(LedgerCase):
         self.subscribe("entries, spanclock.commits")
         self.assertRaisesRegex(errors.FeatureNotSupported, "subscriber", snapshot, self.copy, 0)
 
+    def test_its_ledger_takes_the_publisher_s_rows_beside_its_own(self) -> None:
+        self.subscribe("entries, spanclock.commits")
+        self.db.execute("INSERT INTO entries VALUES (2)")
+        wait_until(lambda: stamps(self.copy).get(2) == stamps(self.db)[2], "the row")
+
+    def test_but_not_if_it_has_given_a_snapshot(self) -> None:
+        self.subscribe("entries (amount)")
+        self.copy.execute("CALL spanclock.read_at()")
+        self.publish("entries, spanclock.commits")
+        self.db.execute("INSERT INTO entries VALUES (2)")
+        wait_until(lambda: 2 in stamps(self.copy) or not value(
+            self.copy, "SELECT subenabled FROM pg_subscription"), "the row or its refusal")
+        self.assertNotIn(2, stamps(self.copy))
+
+    def test_a_subscriber_to_numbers_without_stamps_refuses_snapshots(self) -> None:
+        self.subscribe("entries (amount)")
+        for db in self.db, self.copy:
+            db.execute("CREATE TABLE loose (txn bigint)")
+        self.publish("loose")
+        self.assertRaisesRegex(errors.FeatureNotSupported, "subscriber", snapshot, self.copy, 0)
+
     def test_a_subscriber_that_takes_over_refuses_the_past_until_it_is_reopened(self) -> None:
         self.subscribe("spanclock.commits")
         self.db.execute("INSERT INTO entries VALUES (2)")

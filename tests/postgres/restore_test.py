@@ -27,6 +27,13 @@ class Restore(LedgerCase):
                           self.connect(copy.info.dbname, "teller").execute,
                           "INSERT INTO entries TABLE entries")
 
+    def test_the_right_to_write_all_data_is_not_enough(self) -> None:
+        self.db.execute("CREATE USER wide IN ROLE pg_write_all_data, pg_read_all_data")
+        copy = self.restore(self.dump())
+        self.assertRaises(errors.IntegrityConstraintViolation,
+                          self.connect(copy.info.dbname, "wide").execute,
+                          "INSERT INTO entries TABLE entries")
+
     def test_the_first_use_waits_for_the_restore_s_transactions(self) -> None:
         copy = self.restore(self.dump())
         copy.execute("BEGIN; INSERT INTO entries TABLE entries")

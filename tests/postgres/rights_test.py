@@ -25,7 +25,8 @@ class Rights(LedgerCase):
 
     def test_the_trigger_functions_refuse_any_other_use(self) -> None:
         guest = self.connect_as_new("meddler")
-        for function in "refuse_change", "keep_used_stamps", "refuse_other_stamps":
+        for function in ("refuse_change", "keep_used_stamps", "refuse_other_stamps", "republish",
+                         "refuse_other_writers", "skip_published_change", "note_restored_gap"):
             for timing in "BEFORE", "AFTER":
                 with self.subTest(function, timing=timing):
                     self.assertRaises(
@@ -35,6 +36,26 @@ class Rights(LedgerCase):
                             CREATE TRIGGER t {timing} INSERT ON t
                               EXECUTE FUNCTION spanclock.{function}();
                             INSERT INTO t DEFAULT VALUES""")
+
+    def test_no_grant_lets_a_role_write_the_extension_s_tables(self) -> None:
+        writer = self.connect_as_new("writer")
+        self.db.execute("""GRANT pg_write_all_data TO writer;
+                           GRANT ALL ON ALL TABLES IN SCHEMA spanclock TO writer;
+                           GRANT ALL ON ALL ROUTINES IN SCHEMA spanclock TO writer""")
+        statements = ["CALL spanclock.use_scope('cluster')", "CALL spanclock.discard_snapshots()",
+                      "CALL spanclock.reopen_last_promotion()"]
+        for table, column in self.db.execute("""
+                SELECT attrelid::regclass::text, attname FROM pg_attribute, pg_class
+                WHERE attrelid = oid AND relnamespace = 'spanclock'::regnamespace
+                  AND relkind = 'r' AND attnum = 1"""):
+            statements += [f"INSERT INTO {table} TABLE {table}", f"DELETE FROM {table}",
+                           f"UPDATE {table} SET {column} = {column}", f"TRUNCATE {table}",
+                           f"""CREATE OR REPLACE TRIGGER spanclock_access AFTER INSERT ON {table}
+                                 EXECUTE FUNCTION spanclock.announce_change()"""]
+        for statement in statements:
+            with self.subTest(statement):
+                self.assertRaises((errors.InsufficientPrivilege, errors.FeatureNotSupported),
+                                  writer.execute, statement)
 
     def test_a_trigger_that_was_made_by_hand_drops_no_row_and_can_be_removed(self) -> None:
         self.db.execute("""INSERT INTO entries VALUES (1);

@@ -1,0 +1,29 @@
+#pragma once
+
+/* The times that read_at refuses, because it might not repeat an answer that was given for them. */
+
+#include <postgres.h>
+
+#include <utils/snapshot.h>
+
+/* Adds a gap that ends above the present and every snapshot, and returns that end. It stays even if
+ * this transaction rolls back. Call it under lock_timescale. */
+int64 add_gap_to_now(int64 after_ns);
+
+/* Adds one without an end, which needs no clock. */
+void add_open_gap(int64 after_ns, bool outlasts_rollback);
+
+/* Deletes one such gap. Call it only if a wider one will take its place. */
+void delete_open_gap(int64 after_ns);
+
+/* A gap that was made without a clock has no end. This gives it one. Call it under lock_timescale.
+ */
+void end_open_gaps(void);
+
+void refuse_time_in_gap(int64 at_ns);
+
+/* Whether this transaction has called spanclock.discard_snapshots. */
+bool has_discarded_snapshots(void);
+
+/* Whether another has, and has committed since the snapshot was taken. */
+bool misses_a_discard(Snapshot snapshot);

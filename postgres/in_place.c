@@ -1,0 +1,46 @@
+#include "in_place.h"
+
+#include <access/table.h>
+#include <storage/bufmgr.h>
+
+HeapTupleHeader row_on(const char* page, OffsetNumber place) {
+  if (place > PageGetMaxOffsetNumber(page) || !ItemIdIsNormal(PageGetItemId(page, place)))
+    ereport(ERROR, errcode(ERRCODE_DATA_CORRUPTED),
+            errmsg("one of Spanclock's own tables has lost its row"));
+  return (HeapTupleHeader)PageGetItem(page, PageGetItemId(page, place));
+}
+
+Overwrite begin_overwrite(Relation table, BlockNumber block, OffsetNumber place) {
+  const Buffer buffer = ReadBuffer(table, block);
+  LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE);
+  GenericXLogState* record = GenericXLogStart(table);
+  return (Overwrite){buffer, record, row_on(GenericXLogRegisterBuffer(record, buffer, 0), place)};
+}
+
+void end_overwrite(Overwrite overwrite) {
+  GenericXLogFinish(overwrite.record);
+  UnlockReleaseBuffer(overwrite.buffer);
+}
+
+void read_fields(Table which, void* row, size_t size) {
+  const Oid id = find_table(which, AccessShareLock);
+  if (!OidIsValid(id)) return;
+  Relation table = table_open(id, NoLock);
+  const Buffer buffer = ReadBuffer(table, 0);
+  LockBuffer(buffer, BUFFER_LOCK_SHARE);
+  HeapTupleHeader stored = row_on(BufferGetPage(buffer), FirstOffsetNumber);
+  /* NOLINTNEXTLINE(clang-analyzer-security.insecureAPI.DeprecatedOrUnsafeBufferHandling) */
+  memcpy(row, (char*)stored + stored->t_hoff, size);
+  UnlockReleaseBuffer(buffer);
+  table_close(table, AccessShareLock);
+}
+
+void set_field(Table which, size_t offset, int64 value) {
+  const Oid id = find_table(which, AccessShareLock);
+  if (!OidIsValid(id)) return;
+  Relation table = table_open(id, NoLock);
+  const Overwrite overwrite = begin_overwrite(table, 0, FirstOffsetNumber);
+  *(int64*)((char*)overwrite.row + overwrite.row->t_hoff + offset) = value;
+  end_overwrite(overwrite);
+  table_close(table, AccessShareLock);
+}

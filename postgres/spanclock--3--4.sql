@@ -1,0 +1,197 @@
+\echo Use "ALTER EXTENSION spanclock UPDATE" to load this file. \quit
+
+-- This fails at once in a session that has kept an older library.
+CREATE OR REPLACE PROCEDURE spanclock.read_at(INOUT at_ns bigint DEFAULT NULL)
+LANGUAGE c AS 'MODULE_PATHNAME', 'sql_read_at_4';
+
+-- A ledger that has lost its column txn would break every restore.
+CREATE FUNCTION spanclock.guard_all() RETURNS void LANGUAGE c AS 'MODULE_PATHNAME', 'sql_guard_all';
+SELECT spanclock.guard_all();
+DROP FUNCTION spanclock.guard_all;
+
+-- The new triggers must wait for the tables' writers, but for no reader. Commits, discards and a
+-- subscription's workers lock the tables in different orders, and a worker must get by to end what
+-- it has prepared. So each try gives way, at first before PostgreSQL would look for a deadlock.
+-- After ten, they grow longer while nothing is prepared.
+DO $$
+DECLARE
+  allowed interval := current_setting('lock_timeout');
+  brief interval := least(current_setting('deadlock_timeout')::interval / 2, '100 ms');
+  patience interval := brief;
+  give_up timestamptz := clock_timestamp() + nullif(allowed, '0');
+  deadline timestamptz;
+  tries int := 0;
+  own text;
+BEGIN
+  -- Autovacuum yields only to a longer wait than a try's. This holds up no commit.
+  LOCK TABLE spanclock.gaps, spanclock.timescale, spanclock.commits IN SHARE UPDATE EXCLUSIVE MODE;
+  LOOP
+    deadline := least(give_up, clock_timestamp() + patience);
+    BEGIN
+      FOREACH own IN ARRAY '{timescale, commits, gaps, marks, origin}'::text[] LOOP
+        PERFORM set_config('lock_timeout',
+          greatest(1, extract(epoch FROM deadline - clock_timestamp()) * 1000)::int::text, true);
+        EXECUTE format('LOCK TABLE spanclock.%I IN SHARE ROW EXCLUSIVE MODE', own);
+      END LOOP;
+      EXIT;
+    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+      IF deadline = give_up THEN RAISE; END IF;
+      tries := CASE WHEN EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())
+                    THEN 0 ELSE tries + 1 END;
+      patience := CASE WHEN tries < 10 THEN brief ELSE patience * 2 END;
+      PERFORM pg_sleep_for(brief);
+    END;
+  END LOOP;
+  PERFORM set_config('lock_timeout', (extract(epoch FROM allowed) * 1000)::int::text, true);
+END $$;
+
+-- One row, which instance.c describes and overwrites in place.
+CREATE TABLE spanclock.instance (files bigint NOT NULL, has_given_snapshots bigint NOT NULL);
+CREATE FUNCTION spanclock.own_files() RETURNS bigint
+LANGUAGE c AS 'MODULE_PATHNAME', 'sql_own_files';
+INSERT INTO spanclock.instance
+  SELECT spanclock.own_files(), (closed_ns <> -1)::int FROM spanclock.marks
+  ORDER BY ctid LIMIT 1;  -- a subscriber may have its publisher's marks too
+DROP FUNCTION spanclock.own_files;
+
+-- A database that has had the extension before gave up its snapshots with it.
+INSERT INTO spanclock.gaps
+  SELECT -9223372036854775808, 9223372036854775807, 'discard_snapshots'
+  FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase
+  WHERE datname = current_database() AND setrole = 0
+    AND 'spanclock.was_dropped=on' = ANY (setconfig);
+DO $$ BEGIN
+  EXECUTE format('ALTER DATABASE %I RESET spanclock.was_dropped', current_database());
+END $$;
+
+-- What the dump held from which this database was restored: see manifest.h.
+CREATE TABLE spanclock.manifest (
+  value bigint NOT NULL, checksum bigint NOT NULL, kind name NOT NULL,
+  schema_name name NOT NULL, table_name name NOT NULL, publication name NOT NULL);
+
+-- Default privileges were not meant for these tables. They would let a role lock them, and restore.
+-- A role that had the right may also have put a trigger on one, which could change every stamp.
+DO $$
+DECLARE
+  item record;
+BEGIN
+  FOR item IN
+    SELECT DISTINCT own.oid::regclass AS own, grantee
+    FROM pg_class own
+      LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (own.tableoid, own.oid, 0),
+      aclexplode(coalesce(initprivs, relacl))
+    WHERE relnamespace = 'spanclock'::regnamespace AND relkind = 'r' AND grantee <> relowner
+      AND relname IN ('timescale', 'commits', 'gaps', 'marks', 'origin', 'instance', 'manifest')
+      AND privilege_type <> 'SELECT' AND (grantee = 0 OR grantee IN (SELECT oid FROM pg_roles))
+  LOOP
+    EXECUTE format('REVOKE ALL ON %s FROM %s CASCADE', item.own,
+                   CASE item.grantee WHEN 0 THEN 'PUBLIC' ELSE item.grantee::regrole::text END);
+    IF item.grantee = 0 THEN EXECUTE format('GRANT SELECT ON %s TO PUBLIC', item.own); END IF;
+  END LOOP;
+  FOR item IN
+    SELECT tgname, tgrelid::regclass AS own FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+    WHERE tgrelid = ANY ('{spanclock.timescale, spanclock.commits, spanclock.gaps, spanclock.marks,
+                           spanclock.origin}'::regclass[])
+      AND NOT tgisinternal AND pronamespace <> 'spanclock'::regnamespace
+  LOOP
+    RAISE '% has the trigger %, which is not Spanclock''s', item.own, item.tgname
+      USING ERRCODE = 'feature_not_supported', HINT = 'Drop it, and update again.';
+  END LOOP;
+END $$;
+GRANT SELECT ON spanclock.instance, spanclock.manifest TO PUBLIC;
+
+-- writes.c describes these.
+CREATE FUNCTION spanclock.refuse_other_writers() RETURNS trigger
+LANGUAGE c AS 'MODULE_PATHNAME', 'sql_refuse_other_writers';
+CREATE FUNCTION spanclock.skip_published_change() RETURNS trigger
+LANGUAGE c AS 'MODULE_PATHNAME', 'sql_skip_published_change';
+CREATE FUNCTION spanclock.note_restored_gap() RETURNS trigger
+LANGUAGE c AS 'MODULE_PATHNAME', 'sql_note_restored_gap';
+CREATE FUNCTION spanclock.republish() RETURNS trigger
+LANGUAGE c AS 'MODULE_PATHNAME', 'sql_republish';
+
+DO $$
+DECLARE
+  made record;
+BEGIN
+  FOR made IN SELECT name, unnest(tables::text[]) AS own, events, level, function FROM (VALUES
+    ('spanclock_access', '{timescale, commits, gaps, marks, origin, instance, manifest}',
+     'BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE', 'STATEMENT', 'refuse_other_writers'),
+    ('spanclock_skip', '{marks, origin, instance, manifest}',
+     'BEFORE INSERT OR UPDATE OR DELETE', 'ROW', 'skip_published_change'),
+    ('spanclock_skip', '{commits}', 'BEFORE UPDATE OR DELETE', 'ROW', 'skip_published_change'),
+    ('spanclock_skip', '{timescale}', 'BEFORE UPDATE', 'ROW', 'skip_published_change'),
+    ('spanclock_restore', '{gaps}', 'BEFORE INSERT', 'ROW', 'note_restored_gap'),
+    ('spanclock_restore', '{manifest}', 'AFTER INSERT', 'STATEMENT', 'republish')
+  ) triggers (name, tables, events, level, function) LOOP
+    EXECUTE format('CREATE TRIGGER %1$I %3$s ON spanclock.%2$I FOR EACH %4$s
+                      EXECUTE FUNCTION spanclock.%5$I();
+                    ALTER TABLE spanclock.%2$I ENABLE ALWAYS TRIGGER %1$I',
+                   made.name, made.own, made.events, made.level, made.function);
+  END LOOP;
+END $$;
+
+-- guard.c lets a transaction that has added this gap remove and rewrite rows. The lock keeps
+-- read_at from giving a snapshot above the gap until that is done. One that was given while the
+-- clocks had jumped may still be ahead of them.
+CREATE OR REPLACE PROCEDURE spanclock.discard_snapshots()
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  end_ns bigint;
+BEGIN
+  LOCK TABLE spanclock.gaps;
+  PERFORM spanclock.hold_snapshots();
+  BEGIN
+    end_ns := (spanclock.now()).latest_ns;
+    PERFORM spanclock.wait_past(end_ns);
+    end_ns := greatest(end_ns, (SELECT closed_ns + 1 FROM spanclock.marks ORDER BY ctid LIMIT 1));
+  EXCEPTION WHEN object_not_in_prerequisite_state OR system_error THEN
+    end_ns := 9223372036854775807;  -- a ledger can outlive its cluster; gaps.c ends the gap
+  END;
+  DELETE FROM spanclock.gaps WHERE before_ns <= end_ns;
+  INSERT INTO spanclock.gaps VALUES (-9223372036854775808, end_ns, 'discard_snapshots');
+END $$;
+
+CREATE FUNCTION spanclock.tally(part oid, OUT count bigint, OUT checksum bigint) STRICT STABLE
+LANGUAGE c AS 'MODULE_PATHNAME', 'sql_tally';
+
+-- A dump's manifest: each ledger's rows, with those of its partitions, and the publications of the
+-- extension's tables. One with a row filter is left out, since it would come back without that.
+CREATE FUNCTION spanclock.manifest_of_dump() RETURNS SETOF spanclock.manifest STABLE
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  WITH RECURSIVE parts (guard, part, root) AS (
+    SELECT oid, tgrelid, tgrelid FROM pg_trigger
+    WHERE tgfoid = 'spanclock.refuse_change'::regproc AND tgname = 'spanclock_change'
+      AND tgparentid = 0
+    UNION ALL SELECT oid, tgrelid, root FROM pg_trigger JOIN parts ON tgparentid = guard
+  ), items (value, checksum, kind, subject, publication) AS (
+    SELECT sum(count), sum(checksum) % 4294967296, 'ledger'::name, root, ''::name
+    FROM parts, spanclock.tally(part) GROUP BY root
+    UNION ALL SELECT 0, 0, 'publication', own.oid, pubname FROM pg_publication, pg_class own
+    WHERE relnamespace = 'spanclock'::regnamespace AND relkind = 'r' AND pg_publication.oid IN (
+      SELECT prpubid FROM pg_publication_rel WHERE prrelid = own.oid AND prqual IS NULL
+      UNION ALL SELECT pnpubid FROM pg_publication_namespace WHERE pnnspid = relnamespace))
+  SELECT value::bigint, checksum::bigint, kind, nspname, relname, publication
+  FROM items JOIN pg_class ON pg_class.oid = subject
+    JOIN pg_namespace ON pg_namespace.oid = relnamespace
+  UNION ALL SELECT 0, 0, 'end', '', '', ''
+$$;
+-- Whatever the defaults are.
+GRANT EXECUTE ON FUNCTION spanclock.tally, spanclock.manifest_of_dump TO PUBLIC;
+
+SELECT pg_extension_config_dump('spanclock.manifest', $$WHERE false UNION ALL
+  SELECT * FROM spanclock.manifest_of_dump()$$);
+
+-- The restore turns each marker into a row of the manifest. That of the stamps comes first, since
+-- it says that a manifest is due, and that of the gaps last, since it says that they are all there.
+SELECT pg_extension_config_dump('spanclock.commits', $$WHERE false UNION ALL
+  SELECT -9223372036854775808, 0 UNION ALL SELECT txn, stamp_ns FROM spanclock.commits$$);
+
+-- A dump also gets a gap for the commits that it may lack: see dump.c. The table is read later:
+-- if the clock's first use adds a gap meanwhile, the function no longer covers it, but the row
+-- shows to every snapshot.
+SELECT pg_extension_config_dump('spanclock.gaps', $$WHERE false UNION ALL (
+  WITH dump AS MATERIALIZED (SELECT spanclock.dump_is_whole_to() AS whole_ns)
+  SELECT whole_ns, 9223372036854775807, 'promotion' FROM dump UNION ALL
+  SELECT after_ns, before_ns, cause FROM spanclock.gaps UNION ALL
+  SELECT whole_ns, whole_ns, 'dump' FROM dump)$$);
