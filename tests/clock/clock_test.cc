@@ -75,20 +75,19 @@ TEST_F(SoftwareNode, TimersFollowItsRate) {
 }
 
 // Whether a packet that waited 20 ms was placed before half of that wait.
-bool stamps_beat_the_queue(Clock& clock, UdpSocket& socket) {
+bool stamps_beat_the_queue(Clock& clock, const UdpSocket& socket) {
   ReceiveBuffer buffer(1);
   const LocalTime before = clock.read().instant.ticks;
-  socket.send(socket.local(), Bytes{1}, 1);
+  const auto sent = clock.glance();
+  socket.send(socket.local(), Bytes{1});
   std::this_thread::sleep_for(20ms);
-  const auto departure = socket.next_transmit_stamp();
   const auto packets = socket.receive(buffer);
   const LocalTime after = clock.read().instant.ticks;
   const auto arrival = packets.empty() ? std::nullopt : packets[0].stamp;
-  if (!departure || !arrival) return false;
-  const LocalTime sent = clock.sent(departure->stamp, before);
+  if (!sent || !arrival) return false;
   const LocalTime received = clock.received(*arrival);
-  EXPECT_TRUE(before <= sent && sent <= received && received <= after);
-  return sent > before && received < after - 10ms;
+  EXPECT_TRUE(before <= sent->ticks && sent->ticks <= received && received <= after);
+  return sent->ticks > before && received < after - 10ms;
 }
 
 TEST_F(SoftwareNode, KernelStampsTakeTheQueueOutOnBothKindsOfClock) {

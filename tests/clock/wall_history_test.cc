@@ -76,9 +76,6 @@ TEST(WallHistory, NoStepOrSlewMakesAStampTooGood) {
       }
       for (const Model::Packet& packet : waiting) {
         ASSERT_GE(history.no_earlier(packet.stamp), packet.counter) << "seed " << seed;
-        const auto left = history.no_later(packet.stamp);
-        if (packet.counter < history.start() || !left) continue;
-        ASSERT_LE(*left, packet.counter) << "seed " << seed;
         ++placed;
       }
       if (random.below(20) == 0) waiting.clear();
@@ -114,7 +111,6 @@ Duration loss_in_zigzag(Model& model, WallHistory& history, int64_t first_ppm, i
   const Model::Packet packet = model.packet();
   model.pass(1ms, second_ppm);
   model.sample(history);
-  EXPECT_LE(history.no_later(packet.stamp).value_or(Duration::max()), packet.counter);
   return history.no_earlier(packet.stamp) - packet.counter;
 }
 

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <map>
 #include <set>
 #include <thread>
 
@@ -91,37 +90,6 @@ TEST_P(Udp, AReceiveStampLeavesOutTheTimeInTheQueue) {
   FAIL() << "no datagram was stamped";
 }
 
-TEST_P(Udp, EachTransmitStampBelongsToItsDatagramDespiteFailedSends) {
-  UdpSocket sender = open();
-  const std::array receivers{open(), open()};
-  std::map<uint64_t, std::pair<Duration, Duration>> windows;
-  for (uint64_t tag = 1; tag <= 20; ++tag) {
-    EXPECT_FALSE(sender.send({sender.local().ip, 0}, Bytes(40, tag), 1000 + tag));
-    sender.send(receivers[0].local(), as_bytes("untagged"));
-    const Duration before = wall();
-    // Pairs of these differ in their destination alone.
-    ASSERT_TRUE(sender.send(receivers.at(tag % 2).local(), Bytes(40, tag / 2), tag));
-    windows[tag] = {before, wall()};
-  }
-  while (const auto stamp = sender.next_transmit_stamp()) {
-    const auto window = windows.extract(stamp->tag);
-    ASSERT_FALSE(window.empty()) << stamp->tag;
-    EXPECT_GE(stamp->stamp, window.mapped().first);
-    EXPECT_LE(stamp->stamp, window.mapped().second);
-  }
-  EXPECT_THAT(windows, testing::IsEmpty());
-}
-
-TEST_P(Udp, OfTwoEqualDatagramsOnlyTheFirstIsStamped) {
-  UdpSocket sender = open();
-  const UdpSocket receiver = open();
-  sender.send(receiver.local(), Bytes(40, 7), 1);
-  sender.send(receiver.local(), Bytes(40, 7), 2);
-  EXPECT_EQ(receive(receiver, 2).size(), 2);
-  EXPECT_EQ(sender.next_transmit_stamp().value_or(TransmitStamp{}).tag, 1);
-  EXPECT_FALSE(sender.next_transmit_stamp());
-}
-
 TEST_P(Udp, ATakenPortIsNamed) {
   const UdpSocket first = open();
   EXPECT_THAT(error_of(UdpSocket::open(first.local())), HasSubstr(first.local().text()));
@@ -155,7 +123,7 @@ TEST(UdpWildcard, AReplyLeavesFromTheAddressThatWasAsked) {
     client.send(asked, as_bytes("ping"));
     const Arrival request = receive(server, 1).at(0);
     EXPECT_EQ(request.from, client.local());
-    server.send(request.from, as_bytes("pong"), 0, request.to);
+    server.send(request.from, as_bytes("pong"), request.to);
     EXPECT_EQ(receive(client, 1).at(0).from, asked);
   }
 }

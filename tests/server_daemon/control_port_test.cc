@@ -27,15 +27,12 @@ TEST(ControlPort, ANeighbourThatAnswersNoArpHoldsUpNothingForAnother) {
     ControlPort port = ControlPort::open(local, 1).value();
     ASSERT_TRUE(port.favour({dead, live}, live.site_id()));
     size_t taken = 0;
-    while (port.send({dead.address.control(), Bytes(1000)}, {}, {})) ASSERT_LT(++taken, 50'000);
+    while (port.send({dead.address.control(), Bytes(1000)}, {})) ASSERT_LT(++taken, 50'000);
 
-    ASSERT_TRUE(port.send({live.address.control(), Bytes{7}, 99}, {}, {}));
+    ASSERT_TRUE(port.send({live.address.control(), Bytes{7}}, {}));
     ASSERT_TRUE(wait_readable(listener.fd(), 10s));
     ReceiveBuffer buffer(1);
     EXPECT_EQ(listener.receive(buffer).front().from, local);
-    const auto stamps = port.take_stamps();
-    ASSERT_EQ(stamps.size(), 1);
-    EXPECT_EQ(stamps.front().tag, 99);
   });
 }
 

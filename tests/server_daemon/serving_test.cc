@@ -5,9 +5,7 @@
 
 #include <thread>
 
-#include "platform/clock/clock.h"
 #include "platform/os/udp.h"
-#include "protocol/sync/follow_up.h"
 #include "rig/load.h"
 #include "running_cluster.h"
 
@@ -36,27 +34,22 @@ TEST_F(Serving, ASuccessorSteersOnceTheSteererIsKilled) {
   EXPECT_THAT(rig->log(second), HasSubstr("steering in epoch"));
 }
 
-// The server's counter is this process's too.
-TEST_F(Serving, AFollowUpPutsAReplyLaterButNeverPastItsArrival) {
-  bring_up({.servers = 1, .software_clocks = false});
+// An agent of 0.5.0 would move the reply's lower edges on to the kernel's transmit stamp.
+TEST_F(Serving, NoFollowUpIsOfferedOrSent) {
+  bring_up({.servers = 1});
   const HostKeys keys = load_host_keys(rig->layout().host_keys(Rig::kSite)).value();
-  UdpSocket socket = must(UdpSocket::open(kAnyAddress, {.stamps = true}));
-  Clock clock = must(Clock::open({}, std::nullopt));
+  const UdpSocket socket = must(UdpSocket::open(kAnyAddress));
   ReceiveBuffer buffer(8);
-  int followed = 0;
+  int replies = 0;
   EXPECT_TRUE(eventually([&] {
     socket.send(rig->member(0).address, seal_request({.wants_follow_up = true}, keys));
-    clock.read();
-    std::this_thread::sleep_for(2ms);
-    const auto packets = socket.receive(buffer);
-    clock.read();
-    if (packets.size() < 2 || !packets[0].stamp || !is_follow_up(packets[1].bytes)) return false;
-    const auto plain = open_reply(packets[0].bytes, keys);
-    const auto moved = open_reply(packets[0].bytes, keys, {&packets[1].bytes, 1});
-    if (!plain || !moved) return false;
-    EXPECT_LE(moved->replied.ticks, clock.received(*packets[0].stamp));
-    followed += moved->replied.ticks > plain->replied.ticks ? 1 : 0;
-    return followed == 20;
+    std::this_thread::sleep_for(50ms);
+    for (const Received& packet : socket.receive(buffer)) {
+      const auto reply = open_reply(packet.bytes, keys);
+      EXPECT_TRUE(reply && !reply->offers_follow_up);
+      ++replies;
+    }
+    return replies >= 30;
   }));
 }
 

@@ -68,7 +68,7 @@ enum class Channel : uint8_t {
   fleet_request,
   fleet_reply,
   leased_reply,  // to a host; see sync/leased.h
-  follow_up      // likewise; see sync/follow_up.h
+  // 9 is retired: release 0.5.0 sent follow-ups on it.
 };
 
 // Releases that only add later fields and messages keep it.

@@ -49,13 +49,6 @@ LocalTime ThreadClock::received(Duration stamp) const {
   return std::min(source_->from_machine(history_.no_earlier(stamp)), noted_.ticks);
 }
 
-LocalTime ThreadClock::sent(Duration stamp, LocalTime before_send) const {
-  if (before_send < source_->from_machine(history_.start())) return before_send;
-  const auto left = history_.no_later(stamp);
-  if (!left) return before_send;
-  return std::max(before_send, std::min(source_->from_machine(*left), noted_.ticks));
-}
-
 Clock::Clock(std::shared_ptr<ClockSource> source, const OscillatorGuard& guard)
     : source_(std::move(source)), own_(source_), guard_(guard) {}
 

@@ -3,8 +3,8 @@
 // A node's clocks, as its daemon sees them: real or software, guarded, and with packet stamps.
 //
 // Two instants with the same oscillator id lie on one unbroken run of the counter, as far as the
-// witness and the machine's markers can tell. Packet stamps err only outward, arrivals late and
-// departures early, so they can shorten a round trip but never below the truth.
+// witness and the machine's markers can tell. Packet stamps place arrivals only late, so they
+// can shorten a round trip but never below the truth.
 
 #include <memory>
 #include <optional>
@@ -36,8 +36,6 @@ class ThreadClock {
 
   // Never before the packet arrived.
   LocalTime received(Duration stamp) const;
-  // Never after the packet left. `before_send` was read on the same oscillator before sending.
-  LocalTime sent(Duration stamp, LocalTime before_send) const;
 
  private:
   friend class Clock;
@@ -72,7 +70,7 @@ class Clock {
   static Result<Clock> open(const ClockOptions& options,
                             const std::optional<Baseline>& saved = std::nullopt);
 
-  // Call it for every event, after taking packets and stamps from the socket.
+  // Call it for every event, after taking packets from the socket.
   Reading read();
   // Changes nothing, and gives nothing if the clocks have left the last reading's oscillator.
   std::optional<Instant> glance() const { return own_.now(baseline()); }
@@ -85,9 +83,6 @@ class Clock {
 
   // As in ThreadClock, as of the last `read`.
   LocalTime received(Duration stamp) const { return own_.received(stamp); }
-  LocalTime sent(Duration stamp, LocalTime before_send) const {
-    return own_.sent(stamp, before_send);
-  }
 
   ThreadClock for_thread() const { return ThreadClock(own_.source_); }
   Duration wall_steps() const { return own_.wall_steps(); }

@@ -58,19 +58,4 @@ Duration WallHistory::no_earlier(Duration stamp) const {
                                         next.after}));
 }
 
-std::optional<Duration> WallHistory::no_later(Duration stamp) const {
-  const size_t age = age_before(stamp);
-  if (age == 0 || age == count_) return std::nullopt;
-  const WallSample& next = sample(age - 1);
-  const WallSample& last = sample(age);
-  const auto from_last = [&](int64_t slew) {
-    return last.before + shortest(stamp - last.wall, slew);
-  };
-  const auto from_next = [&](int64_t slew) {
-    return next.before - longest(next.wall - stamp, slew);
-  };
-  const Duration one_way = std::min(from_last(assumed_slew()), from_next(assumed_slew()));
-  return std::max({one_way, from_last(kFastestSlew), from_next(kFastestSlew)});
-}
-
 }  // namespace sc

@@ -13,7 +13,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 
 #include "common/time/units.h"
 
@@ -35,13 +34,8 @@ class WallHistory {
   void add(const WallSample& next);
   void clear() { count_ = 0; }
 
-  // Both need a sample taken after the stamp.
-
-  // The machine's counter at the stamp was at most this.
+  // The machine's counter at the stamp was at most this. It needs a sample from after the stamp.
   Duration no_earlier(Duration stamp) const;
-  // It was at least this, provided that the stamp is known to be from after `start()`.
-  std::optional<Duration> no_later(Duration stamp) const;
-  Duration start() const { return sample(count_ - 1).after; }
 
  private:
   static constexpr size_t kKept = 128;

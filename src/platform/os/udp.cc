@@ -1,8 +1,6 @@
 #include "platform/os/udp.h"
 
-#include <linux/errqueue.h>
 #include <linux/net_tstamp.h>
-#include <netinet/udp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -15,7 +13,6 @@
 namespace sc {
 namespace {
 
-constexpr size_t kMostAwaited = 256;
 constexpr size_t kSendBatch = 32;
 
 // Room for the control messages of one datagram.
@@ -47,11 +44,10 @@ void read_ancillary(msghdr& header, Received& out) {
 // What a msghdr for sending points to.
 class Envelope {
  public:
-  msghdr address(const Sending& sending, bool ipv6, bool stamped) {
+  msghdr address(const Sending& sending, bool ipv6) {
     to_ = SocketAddress(sending.to, ipv6);
     vector_ = {const_cast<uint8_t*>(sending.bytes.data()), sending.bytes.size()};
     used_ = 0;
-    if (stamped) add(SOL_SOCKET, SO_TIMESTAMPING, uint32_t{SOF_TIMESTAMPING_TX_SOFTWARE});
     if (sending.from != Ip{}) add_source(sending.from, ipv6);
     return {.msg_name = to_.raw(),
             .msg_namelen = to_.size,
@@ -87,23 +83,6 @@ class Envelope {
   Ancillary ancillary_;
   size_t used_ = 0;
 };
-
-// A transmit stamp comes back with its packet, and is matched by content. The kernel's own ids are
-// no safe way: a failed send may or may not use one up, and a stamp put to the wrong datagram makes
-// a span too narrow. In both families the destination ends right before the UDP header.
-size_t fingerprint(ByteView ip_tail, uint16_t port, ByteView payload) {
-  const std::hash<std::string_view> hash;
-  return (hash(as_text(ip_tail)) * 31 + port) * 31 + hash(as_text(payload));
-}
-
-std::optional<size_t> fingerprint_in_packet(ByteView packet, size_t payload_size) {
-  if (packet.size() < payload_size + sizeof(udphdr) + sizeof(in_addr)) return std::nullopt;
-  const ByteView tail = packet.last(sizeof(in_addr) + sizeof(udphdr) + payload_size);
-  udphdr header{};
-  std::memcpy(&header, &tail[sizeof(in_addr)], sizeof(header));
-  if (ntohs(header.len) != sizeof(udphdr) + payload_size) return std::nullopt;
-  return fingerprint(tail.first(sizeof(in_addr)), ntohs(header.dest), tail.last(payload_size));
-}
 
 bool set_option(const Fd& fd, int level, int name, int value) {
   return setsockopt(fd.get(), level, name, &value, sizeof(value)) == 0;
@@ -207,21 +186,9 @@ std::span<const Received> UdpSocket::receive(ReceiveBuffer& buffer) const {
   return {room.received.data(), count};
 }
 
-bool UdpSocket::await_stamp(const Address& to, ByteView bytes, uint64_t tag) {
-  const size_t print = fingerprint(ByteView{to.ip}.subspan(kIpv4Offset), to.port, bytes);
-  // The stamps of two equal datagrams could be mistaken for each other.
-  if (std::ranges::find(awaited_, print, &Awaited::fingerprint) != awaited_.end()) return false;
-  if (awaited_.size() == kMostAwaited) awaited_.erase(awaited_.begin());
-  awaited_.push_back({tag, bytes.size(), print});
-  return true;
-}
-
-bool UdpSocket::send(const Address& to, ByteView bytes, uint64_t tag, const Ip& from) {
-  if (!ipv6_ && !to.is_v4()) return false;
-  Envelope envelope;
-  const msghdr header =
-      envelope.address({to, bytes, from}, ipv6_, tag != 0 && await_stamp(to, bytes, tag));
-  return sendmsg(fd(), &header, 0) >= 0;
+bool UdpSocket::send(const Address& to, ByteView bytes, const Ip& from) const {
+  const Sending one{to, bytes, from};
+  return send({&one, 1}) == 1;
 }
 
 size_t UdpSocket::send(std::span<const Sending> batch) const {
@@ -232,7 +199,7 @@ size_t UdpSocket::send(std::span<const Sending> batch) const {
     size_t count = 0;
     for (; count < kSendBatch && !batch.empty(); batch = batch.subspan(1)) {
       if (!ipv6_ && !batch.front().to.is_v4()) continue;
-      headers[count].msg_hdr = envelopes[count].address(batch.front(), ipv6_, false);
+      headers[count].msg_hdr = envelopes[count].address(batch.front(), ipv6_);
       ++count;
     }
     // The call stops at the first datagram that fails. Step over that one.
@@ -243,29 +210,6 @@ size_t UdpSocket::send(std::span<const Sending> batch) const {
     }
   }
   return taken;
-}
-
-std::optional<TransmitStamp> UdpSocket::next_transmit_stamp() {
-  std::array<uint8_t, kLargestReceived + 256> bytes;  // with the link's, IP's and UDP's headers
-  Ancillary ancillary;
-  iovec vector{bytes.data(), bytes.size()};
-  while (true) {
-    msghdr header{.msg_iov = &vector,
-                  .msg_iovlen = 1,
-                  .msg_control = ancillary.bytes.data(),
-                  .msg_controllen = sizeof(ancillary)};
-    const ssize_t size = recvmsg(fd(), &header, MSG_ERRQUEUE);
-    if (size < 0) return std::nullopt;
-    Received packet{.bytes = {bytes.data(), static_cast<size_t>(size)}};
-    read_ancillary(header, packet);
-    const auto found = std::ranges::find_if(awaited_, [&](const Awaited& awaited) {
-      return fingerprint_in_packet(packet.bytes, awaited.size) == awaited.fingerprint;
-    });
-    if (found == awaited_.end() || !packet.stamp) continue;
-    const uint64_t tag = found->tag;
-    awaited_.erase(found);
-    return TransmitStamp{tag, *packet.stamp};
-  }
 }
 
 Result<std::vector<Address>> free_server_addresses(const Address& ip, size_t count) {

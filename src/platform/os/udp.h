@@ -1,7 +1,10 @@
 #pragma once
 
-// UDP over IPv4 and IPv6, with the kernel's packet stamps. No call here blocks.
+// UDP over IPv4 and IPv6, with the kernel's stamps of arrivals. No call here blocks.
 // Stamps are raw CLOCK_REALTIME values; src/platform/clock turns them into counter readings.
+//
+// The kernel's transmit stamps are of no use. A bridge, a firewall or a tunnel may copy a packet,
+// and one copy may arrive before another is stamped. Read the clock before `send` instead.
 
 #include <memory>
 #include <optional>
@@ -23,11 +26,6 @@ struct Received {
   Ip to{};         // the local address it was sent to, on a socket bound to a wildcard
   ByteView bytes;  // empty if the datagram was longer than kLargestReceived
   std::optional<Duration> stamp;
-};
-
-struct TransmitStamp {
-  uint64_t tag = 0;
-  Duration stamp{};
 };
 
 struct Sending {
@@ -60,7 +58,7 @@ enum class Sharing : uint8_t {
 };
 
 struct UdpOptions {
-  bool stamps = false;  // stamp what arrives, and what is sent with a tag
+  bool stamps = false;  // stamp what arrives
   Sharing sharing = Sharing::none;
   int receive_bytes = 0;  // the queue's size, up to net.core.rmem_max; 0: the default
 };
@@ -69,7 +67,6 @@ class UdpSocket {
  public:
   static Result<UdpSocket> open(const Address& local, const UdpOptions& options = {});
 
-  // Poll it for POLLIN. POLLERR means that a transmit stamp waits: take them all, or spin.
   int fd() const { return fd_.get(); }
   const Address& local() const { return local_; }  // with the port that was picked
   void abandon() { fd_.abandon(); }
@@ -81,29 +78,18 @@ class UdpSocket {
   // What has arrived, as much as fits. It stays valid until the buffer's next use.
   std::span<const Received> receive(ReceiveBuffer& buffer) const;
 
-  // False if the kernel refused it. With a tag other than 0, a transmit stamp may follow.
-  bool send(const Address& to, ByteView bytes, uint64_t tag = 0, const Ip& from = {});
+  // False if the kernel refused it.
+  bool send(const Address& to, ByteView bytes, const Ip& from = {}) const;
   // Returns how many the kernel took. One that it refuses doesn't hold up the rest.
   size_t send(std::span<const Sending> batch) const;
 
-  std::optional<TransmitStamp> next_transmit_stamp();
-
  private:
-  // A datagram whose stamp has not come yet.
-  struct Awaited {
-    uint64_t tag = 0;
-    size_t size = 0;
-    size_t fingerprint = 0;
-  };
-
   UdpSocket(Fd fd, const Address& local, bool ipv6)
       : fd_(std::move(fd)), local_(local), ipv6_(ipv6) {}
-  bool await_stamp(const Address& to, ByteView bytes, uint64_t tag);
 
   Fd fd_;
   Address local_;
   bool ipv6_;
-  std::vector<Awaited> awaited_;  // oldest first
 };
 
 // For local clusters: `count` addresses on `ip` whose port, and the two above it, are free now.

@@ -1,6 +1,6 @@
 #pragma once
 
-// Drives the pure Server: hands it packets, stamps, timers and finished saves, each with a fresh
+// Drives the pure Server: hands it packets, timers and finished saves, each with a fresh
 // reading of the clocks. It stores the note before any datagram leaves, so that a restarted process
 // never knows less than it has told others, and it reports a save only after the fsync.
 
@@ -38,7 +38,6 @@ class ControlLoop {
     uint64_t received = 0;
     uint64_t sent = 0;
     uint64_t unsent = 0;
-    uint64_t transmit_stamps = 0;
     uint64_t saves = 0;
     uint64_t failed_saves = 0;
   };
@@ -49,7 +48,6 @@ class ControlLoop {
   void start_anew(const Now& now);
   void sleep();
   void look_for_vmclock();
-  void take_stamps();
   void take_packets(std::span<const Received> batch);
   void take_saved();
   void take_handbacks();

@@ -26,11 +26,7 @@ Result<> ControlPort::favour(const std::vector<Member>& members, SiteId site) {
   for (const Member& member : members) sources.push_back(member.address_from(site).control());
   // Unless the kernel sorts, it would hand a share of what arrives to the senders.
   TRY(sort_into_lanes(lanes_, cluster_, sources));
-  std::erase_if(senders_, [&](auto& sender) {
-    if (has(sources, sender.first)) return false;
-    if (sender.second) std::erase(stamping_, &*sender.second);
-    return true;
-  });
+  std::erase_if(senders_, [&](const auto& sender) { return !has(sources, sender.first); });
   for (const Address& source : sources) senders_.try_emplace(source);
   return {};
 }
@@ -41,7 +37,7 @@ UdpSocket& ControlPort::sender_to(const Address& to) {
   std::optional<UdpSocket>& sender = member->second;
   if (sender) return *sender;
   auto opened =
-      UdpSocket::open(lanes_.front().local(), {.stamps = true, .sharing = Sharing::further});
+      UdpSocket::open(lanes_.front().local(), {.sharing = Sharing::further});
   return opened ? sender.emplace(std::move(*opened)) : lanes_.front();
 }
 
@@ -56,32 +52,10 @@ std::optional<Duration> ControlPort::watch(std::span<pollfd, kLanes> fds) const 
   return shortest_rest;
 }
 
-bool ControlPort::send(const Outgoing& datagram, const Instant& before, const Ip& from) {
+bool ControlPort::send(const Outgoing& datagram, const Ip& from) {
   UdpSocket& sender =
       datagram.path == 0 ? sender_to(datagram.to) : other_paths_.at(datagram.path - 1);
-  uint64_t serial = 0;
-  if (datagram.tag != 0) {
-    serial = ++serial_;
-    tagged_[serial % tagged_.size()] = {serial, datagram.tag, before};
-    if (!has(stamping_, &sender)) stamping_.push_back(&sender);
-  }
-  return sender.send(datagram.to, datagram.bytes, serial, from);
-}
-
-std::vector<ControlPort::Stamped> ControlPort::take_stamps() {
-  std::vector<pollfd> fds;
-  fds.reserve(stamping_.size());
-  for (const UdpSocket* socket : stamping_) fds.push_back({.fd = socket->fd()});
-  wait_for(fds, 0ns);
-  std::vector<Stamped> stamps;
-  for (size_t n = 0; n < fds.size(); ++n) {
-    if (fds[n].revents == 0) continue;
-    while (const auto stamp = stamping_[n]->next_transmit_stamp()) {
-      const Tagged& sent = tagged_[stamp->tag % tagged_.size()];
-      if (sent.serial == stamp->tag) stamps.push_back({sent.tag, sent.before, stamp->stamp});
-    }
-  }
-  return stamps;
+  return sender.send(datagram.to, datagram.bytes, from);
 }
 
 }  // namespace sc

@@ -1,6 +1,6 @@
 #pragma once
 
-// The control thread's sockets: which of them to listen to now, and what was sent with a tag.
+// The control thread's sockets, and which of them to listen to now.
 //
 // The kernel charges a datagram to its socket until it has left the machine, which for a neighbour
 // that answers no ARP takes seconds. So each member is sent to through a socket of its own, on the
@@ -45,30 +45,16 @@ class ControlPort {
     }
   }
 
-  // `before` was read before this call. `from` is as in Sending.
-  bool send(const Outgoing& datagram, const Instant& before, const Ip& from);
+  // `from` is as in Sending.
+  bool send(const Outgoing& datagram, const Ip& from);
 
   // For another thread to send from. Its queue is not the one that heartbeats leave through.
   const UdpSocket& side_socket() const { return lanes_[static_cast<size_t>(Lane::strangers)]; }
-
-  struct Stamped {
-    uint64_t tag = 0;
-    Instant before;
-    Duration stamp{};
-  };
-  // Those that have come since the last call.
-  std::vector<Stamped> take_stamps();
 
  private:
   using Stopwatch = std::chrono::steady_clock;
   static constexpr size_t kBatch = 32;
   static constexpr size_t kMostRounds = 128;
-
-  struct Tagged {
-    uint64_t serial = 0;
-    uint64_t tag = 0;
-    Instant before;
-  };
 
   ControlPort(std::vector<UdpSocket> lanes, std::vector<UdpSocket> other_paths, ClusterId cluster)
       : lanes_(std::move(lanes)), other_paths_(std::move(other_paths)), cluster_(cluster) {}
@@ -79,12 +65,9 @@ class ControlPort {
   std::vector<UdpSocket> other_paths_;  // from path 1 on, on ports that the kernel picked
   // By the members' addresses. Each opens when first needed, and receives nothing.
   std::map<Address, std::optional<UdpSocket>> senders_;
-  std::vector<UdpSocket*> stamping_;  // the sockets that have sent with a tag
   ClusterId cluster_;
   ReceiveBuffer buffer_{kBatch};
   std::array<Stopwatch::time_point, kLanes> rests_until_{};
-  std::vector<Tagged> tagged_ = std::vector<Tagged>(256);  // by serial, round and round
-  uint64_t serial_ = 0;
 };
 
 }  // namespace sc

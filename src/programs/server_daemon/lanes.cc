@@ -98,7 +98,7 @@ Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t cou
 }
 
 Result<UdpSocket> open_for_sending(const Address& local) {
-  UdpSocket socket = TRY(UdpSocket::open(local, {.stamps = true}));
+  UdpSocket socket = TRY(UdpSocket::open(local));
   // A kernel that takes no filter is warned of when the lanes are sorted.
   attach(socket, SO_ATTACH_FILTER, {step(BPF_RET | BPF_K, 0)});
   return socket;

@@ -26,7 +26,7 @@ inline constexpr size_t kLanes = 4;
 Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t count,
                                                 UdpOptions options = {});
 
-// A socket that drops all that arrives, which would take the room of its transmit stamps.
+// A socket that drops all that arrives.
 Result<UdpSocket> open_for_sending(const Address& local);
 
 // `lanes` are the kLanes sockets of one `open_shared_port`, and `members` the addresses that

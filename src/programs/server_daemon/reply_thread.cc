@@ -32,7 +32,6 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   unsent += other.unsent;
   unclocked += other.unclocked;
   dropped_cards += other.dropped_cards;
-  follow_ups += other.follow_ups;
   by_xdp += other.by_xdp;
   by_kernel += other.by_kernel;
   busy += other.busy;
@@ -41,14 +40,13 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   return *this;
 }
 
-ReplyThread::ReplyThread(UdpSocket& common, const UdpSocket& ticketed,
+ReplyThread::ReplyThread(const UdpSocket& common, const UdpSocket& ticketed,
                          std::vector<XdpSource> sources, ThreadClock clock, const Briefing& first,
                          const Waker& control, FleetThread::Inlet& fleet)
     : control_(&control),
       fleet_(&fleet),
       common_(&common),
       ticketed_(&ticketed),
-      follow_ups_(common),
       sources_(std::move(sources)),
       clock_(std::move(clock)),
       keys_(first.keys),
@@ -77,21 +75,12 @@ void ReplyThread::run() {
     const bool more = serve_sources();
     const auto end = Stopwatch::now();
     busy += end - start;
-    if (std::exchange(stamps_due_, false)) follow_up();
     if (end - period_start >= Responder::kLoadPeriod) {
       report_load(std::exchange(busy, 0ns), end - period_start);
       period_start = end;
     }
-    if (!more && wait_for(fds, Responder::kLoadPeriod))
-      stamps_due_ = (fds[0].revents & POLLERR) != 0;
+    if (!more) wait_for(fds, Responder::kLoadPeriod);
   }
-}
-
-// This work stops before hosts are slowed down, so it is no part of the load that paces them.
-void ReplyThread::follow_up() {
-  const auto start = Stopwatch::now();
-  counts_.follow_ups += follow_ups_.send_due(clock_, briefing_.get().baseline, *keys_);
-  following_up_ += Stopwatch::now() - start;
 }
 
 bool ReplyThread::serve_sources() {
@@ -134,7 +123,6 @@ void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue) {
   // A reply's wait for those ahead of it in one system call is width for its host. So each goes
   // alone, until a backlog makes the calls that it saves worth more.
   const size_t group = batch.size() >= kBacklog ? batch.size() / 4 : 1;
-  responder_.offer_follow_ups(spare_room_.any() && queue == nullptr && group == 1);
   for (size_t first = 0; first < batch.size(); first += group) {
     answer(batch.subspan(first, std::min(group, batch.size() - first)), queue, *arrived_by,
            briefing);
@@ -162,11 +150,7 @@ void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue,
     if (key && key != last_key_ && used_keys_.push(*key)) last_key_ = key;
     pass_on(std::move(response.sighting), request.from);
     if (response.reply.empty()) continue;
-    if (response.wants_follow_up) {
-      counts_.unsent +=
-          follow_ups_.send_reply({request.from, response.reply, request.to}, *now) ? 0 : 1;
-      stamps_due_ = true;
-    } else if (!queue) {
+    if (!queue) {
       sendings[count++] = {request.from, response.reply, request.to};
     } else if (!queue->stage(queue->way_back(request), response.reply)) {
       ++counts_.unsent;
@@ -209,11 +193,9 @@ void ReplyThread::report_load(Duration busy, Duration over) {
   last_key_.reset();
   responder_.follow(briefing_.get().pace);
   responder_.on_load(load, over);
-  const Duration extra = std::exchange(following_up_, 0ns);
-  spare_room_.on_load(load + 1.0 * extra / over, responder_.pace() > 0ns, over);
   counts_.pace = responder_.need();
   counts_.responder = responder_.counts();
-  counts_.busy += busy + extra;
+  counts_.busy += busy;
   counts_.requests_per_s =
       static_cast<double>(counts_.replies() - before) / std::chrono::duration<double>(over).count();
   published_counts_.put(counts_);

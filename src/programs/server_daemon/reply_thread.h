@@ -11,11 +11,9 @@
 #include "platform/xdp/lessor.h"
 #include "platform/xdp/queue.h"
 #include "programs/server_daemon/fleet_thread.h"
-#include "programs/server_daemon/follow_ups.h"
 #include "programs/server_daemon/handoff.h"
 #include "protocol/responder/admission.h"
 #include "protocol/responder/responder.h"
-#include "protocol/responder/spare_room.h"
 
 namespace sc {
 
@@ -33,7 +31,6 @@ struct ReplyCounts {
   uint64_t unsent = 0;     // replies that the kernel refused
   uint64_t unclocked = 0;  // requests dropped while the clocks were in doubt
   uint64_t dropped_cards = 0;
-  uint64_t follow_ups = 0;
   uint64_t by_xdp = 0;     // datagrams
   uint64_t by_kernel = 0;  // replies
   Duration busy{};
@@ -58,7 +55,7 @@ class ReplyThread {
 
   // `control` is woken when the clocks leave the baseline. It, the sockets and `fleet` must outlive
   // this.
-  ReplyThread(UdpSocket& common, const UdpSocket& ticketed, std::vector<XdpSource> sources,
+  ReplyThread(const UdpSocket& common, const UdpSocket& ticketed, std::vector<XdpSource> sources,
               ThreadClock clock, const Briefing& first, const Waker& control,
               FleetThread::Inlet& fleet);
   ReplyThread(const ReplyThread&) = delete;
@@ -83,7 +80,6 @@ class ReplyThread {
   void serve(std::span<const Received> batch, XdpQueue* queue);
   void answer(std::span<const Received> group, XdpQueue* queue, const Instant& arrived_by,
               const Briefing& briefing);
-  void follow_up();
   void pass_on(std::optional<Sighting>&& sighting, const Address& from);
   // Nothing, unless the kernel should answer for the next moment.
   std::optional<Lease> new_lease(const Lessor& lessor);
@@ -101,10 +97,6 @@ class ReplyThread {
   // The thread's own.
   const UdpSocket* common_;  // also sends all replies
   const UdpSocket* ticketed_;
-  FollowUps follow_ups_;
-  SpareRoom spare_room_;
-  bool stamps_due_ = false;
-  Duration following_up_{};  // in this load period
   std::vector<XdpSource> sources_;
   ThreadClock clock_;
   std::shared_ptr<const ServerKeys> keys_;
