@@ -7,6 +7,8 @@
 namespace sc::test {
 namespace {
 
+constexpr int kFillsAnyBuffer = 10'000;  // datagrams of 1 kB
+
 Member member_at(const Address& address) {
   Member member{address.text(), "site"};
   member.address = address;
@@ -26,13 +28,44 @@ TEST(ControlPort, ANeighbourThatAnswersNoArpHoldsUpNothingForAnother) {
     Network::shell("echo 100000000 >/proc/sys/net/ipv4/neigh/eth0/unres_qlen_bytes");
     ControlPort port = ControlPort::open(local, 1).value();
     ASSERT_TRUE(port.favour({dead, live}, live.site_id()));
-    size_t taken = 0;
-    while (port.send({dead.address.control(), Bytes(1000)}, {})) ASSERT_LT(++taken, 50'000);
+    for (int n = 0; n < kFillsAnyBuffer; ++n) port.send({dead.address.control(), Bytes(1000)}, {});
 
     ASSERT_TRUE(port.send({live.address.control(), Bytes{7}}, {}));
     ASSERT_TRUE(wait_readable(listener.fd(), 10s));
     ReceiveBuffer buffer(1);
     EXPECT_EQ(listener.receive(buffer).front().from, local);
+  });
+}
+
+// As those of a command, an agent, its NTP port and a remote read.
+TEST(FullSocket, StillSendsFromItsPortAndGetsTheReplies) {
+  if (const auto why = Network::forbidden()) GTEST_SKIP() << *why;
+  const Network network(1);
+  const Address dead = Address::parse("10.0.0.3:7340").value();
+  const UdpSocket peer = UdpSocket::open(Address::parse("10.0.0.1:7340").value()).value();
+  ReceiveBuffer buffer(1);
+  const auto converse = [&](const UdpSocket& socket) {
+    const Bytes large(1000);
+    const std::array<Sending, 3> batch{
+        {{dead, large}, {{dead.ip, 0}, large}, {peer.local(), large}}};
+    ASSERT_EQ(socket.send(batch), 2);
+    ASSERT_TRUE(wait_readable(peer.fd(), 10s));
+    const Address from = peer.receive(buffer).front().from;
+    EXPECT_EQ(from.port, socket.local().port);
+    peer.send(from, Bytes{7});
+    ASSERT_TRUE(wait_readable(socket.fd(), 10s));
+    EXPECT_EQ(socket.receive(buffer).size(), 1);
+    EXPECT_FALSE(UdpSocket::open(socket.local(), {.sharing = Sharing::further}));
+  };
+  network.within(0, [&] {
+    Network::shell("echo 100000000 >/proc/sys/net/ipv4/neigh/eth0/unres_qlen_bytes");
+    for (const Address& local : {kAnyAddress, Network::address(0)}) {
+      UdpSocket socket = UdpSocket::open(local).value();
+      for (int n = 0; n < kFillsAnyBuffer; ++n) socket.send(dead, Bytes(1000));
+      converse(socket);
+      socket.change_port();
+      converse(socket);
+    }
   });
 }
 

@@ -1,5 +1,6 @@
 #include "platform/os/udp.h"
 
+#include <linux/filter.h>
 #include <linux/net_tstamp.h>
 #include <sys/socket.h>
 
@@ -157,7 +158,7 @@ Result<UdpSocket> UdpSocket::open(const Address& local, const UdpOptions& option
       (options.sharing == Sharing::first && !set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1))) {
     return fail("can't listen on UDP {}: {}", local.text(), last_error());
   }
-  return UdpSocket(std::move(fd), bound.address(), ipv6);
+  return UdpSocket(std::move(fd), bound.address(), ipv6, options.sharing != Sharing::none);
 }
 
 // Dissolving the association gives up a port that the kernel picked, and keeps one that was asked
@@ -192,24 +193,43 @@ bool UdpSocket::send(const Address& to, ByteView bytes, const Ip& from) const {
 }
 
 size_t UdpSocket::send(std::span<const Sending> batch) const {
+  size_t taken = send_until_full(batch);
+  while (!batch.empty()) {
+    const auto spare = open_spare();
+    const size_t more = spare ? spare->send_until_full(batch) : 0;
+    if (more == 0) break;
+    taken += more;
+  }
+  return taken;
+}
+
+size_t UdpSocket::send_until_full(std::span<const Sending>& batch) const {
   size_t taken = 0;
   std::array<Envelope, kSendBatch> envelopes;
   std::array<mmsghdr, kSendBatch> headers;
   while (!batch.empty()) {
     size_t count = 0;
-    for (; count < kSendBatch && !batch.empty(); batch = batch.subspan(1)) {
-      if (!ipv6_ && !batch.front().to.is_v4()) continue;
-      headers[count].msg_hdr = envelopes[count].address(batch.front(), ipv6_);
-      ++count;
-    }
-    // The call stops at the first datagram that fails. Step over that one.
-    for (size_t next = 0; next < count; ++next) {
-      const int sent = std::max(0, sendmmsg(fd(), &headers[next], count - next, 0));
-      next += sent;
-      taken += sent;
-    }
+    for (; count < std::min(kSendBatch, batch.size()) && (ipv6_ || batch[count].to.is_v4());
+         ++count)
+      headers[count].msg_hdr = envelopes[count].address(batch[count], ipv6_);
+    const int sent = count == 0 ? 0 : sendmmsg(fd(), headers.data(), count, 0);
+    if (sent < 0 && errno == EAGAIN) break;
+    taken += std::max(sent, 0);
+    batch = batch.subspan(std::max(sent, 1));  // if none was sent, the first is refused
   }
   return taken;
+}
+
+// Only this user's sockets can join a port, and one that wasn't shared is closed to them again.
+Result<UdpSocket> UdpSocket::open_spare() const {
+  if (shared_) return open(local_, {.sharing = Sharing::further});
+  set_option(fd_, SOL_SOCKET, SO_REUSEPORT, 1);
+  auto spare = open(local_, {.sharing = Sharing::further});
+  sock_filter to_the_first{BPF_RET | BPF_K, 0, 0, 0};
+  const sock_fprog program{1, &to_the_first};
+  setsockopt(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program));
+  set_option(fd_, SOL_SOCKET, SO_REUSEPORT, 0);
+  return spare;
 }
 
 Result<std::vector<Address>> free_server_addresses(const Address& ip, size_t count) {

@@ -5,6 +5,11 @@
 //
 // The kernel's transmit stamps are of no use. A bridge, a firewall or a tunnel may copy a packet,
 // and one copy may arrive before another is stamped. Read the clock before `send` instead.
+//
+// A datagram is charged to its socket until it has left the machine, which takes seconds if its
+// next hop answers no ARP. What waits for one peer would so take the room of all. Therefore what
+// finds a socket full goes through a spare one on the same port, which is closed at once. Only the
+// kernel's own limits for each neighbour and each interface then drop anything.
 
 #include <memory>
 #include <optional>
@@ -50,7 +55,7 @@ class ReceiveBuffer {
   std::unique_ptr<Slots> slots_;
 };
 
-// By SO_REUSEPORT.
+// By SO_REUSEPORT. The port's owner must attach a program that chooses among its own sockets.
 enum class Sharing : uint8_t {
   none,
   first,    // needs the port to be free, and lets others join once it has it
@@ -84,12 +89,16 @@ class UdpSocket {
   size_t send(std::span<const Sending> batch) const;
 
  private:
-  UdpSocket(Fd fd, const Address& local, bool ipv6)
-      : fd_(std::move(fd)), local_(local), ipv6_(ipv6) {}
+  UdpSocket(Fd fd, const Address& local, bool ipv6, bool shared)
+      : fd_(std::move(fd)), local_(local), ipv6_(ipv6), shared_(shared) {}
+  // Returns how many the kernel took, and leaves in `batch` those that found the socket full.
+  size_t send_until_full(std::span<const Sending>& batch) const;
+  Result<UdpSocket> open_spare() const;
 
   Fd fd_;
   Address local_;
   bool ipv6_;
+  bool shared_;
 };
 
 // For local clusters: `count` addresses on `ip` whose port, and the two above it, are free now.

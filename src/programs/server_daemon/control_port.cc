@@ -24,21 +24,7 @@ Result<> ControlPort::favour(const std::vector<Member>& members, SiteId site) {
   std::vector<Address> sources;
   sources.reserve(members.size());
   for (const Member& member : members) sources.push_back(member.address_from(site).control());
-  // Unless the kernel sorts, it would hand a share of what arrives to the senders.
-  TRY(sort_into_lanes(lanes_, cluster_, sources));
-  std::erase_if(senders_, [&](const auto& sender) { return !has(sources, sender.first); });
-  for (const Address& source : sources) senders_.try_emplace(source);
-  return {};
-}
-
-UdpSocket& ControlPort::sender_to(const Address& to) {
-  const auto member = senders_.find(to);
-  if (member == senders_.end()) return lanes_.front();
-  std::optional<UdpSocket>& sender = member->second;
-  if (sender) return *sender;
-  auto opened =
-      UdpSocket::open(lanes_.front().local(), {.sharing = Sharing::further});
-  return opened ? sender.emplace(std::move(*opened)) : lanes_.front();
+  return sort_into_lanes(lanes_, cluster_, sources);
 }
 
 std::optional<Duration> ControlPort::watch(std::span<pollfd, kLanes> fds) const {
@@ -53,8 +39,8 @@ std::optional<Duration> ControlPort::watch(std::span<pollfd, kLanes> fds) const 
 }
 
 bool ControlPort::send(const Outgoing& datagram, const Ip& from) {
-  UdpSocket& sender =
-      datagram.path == 0 ? sender_to(datagram.to) : other_paths_.at(datagram.path - 1);
+  const UdpSocket& sender =
+      datagram.path == 0 ? lanes_.front() : other_paths_.at(datagram.path - 1);
   return sender.send(datagram.to, datagram.bytes, from);
 }
 

@@ -1,15 +1,9 @@
 #pragma once
 
 // The control thread's sockets, and which of them to listen to now.
-//
-// The kernel charges a datagram to its socket until it has left the machine, which for a neighbour
-// that answers no ARP takes seconds. So each member is sent to through a socket of its own, on the
-// same port, and can fill no other's buffer. The sockets of the other paths are shared, since a
-// silent member is soon sent little through those.
 
 #include <array>
 #include <chrono>
-#include <map>
 #include <optional>
 #include <span>
 
@@ -21,7 +15,7 @@ class ControlPort {
  public:
   static Result<ControlPort> open(const Address& local, ClusterId cluster);
 
-  // Gives the members, as `site` reaches them, a lane to share and a sending socket each.
+  // Gives the members, as `site` reaches them, a lane of their own.
   Result<> favour(const std::vector<Member>& members, SiteId site);
 
   // Fills in what to poll for, and returns how long that holds, if not for ever.
@@ -59,12 +53,8 @@ class ControlPort {
   ControlPort(std::vector<UdpSocket> lanes, std::vector<UdpSocket> other_paths, ClusterId cluster)
       : lanes_(std::move(lanes)), other_paths_(std::move(other_paths)), cluster_(cluster) {}
 
-  UdpSocket& sender_to(const Address& to);
-
-  std::vector<UdpSocket> lanes_;        // the first also sends to all who are no members
+  std::vector<UdpSocket> lanes_;        // the first also sends, on path 0
   std::vector<UdpSocket> other_paths_;  // from path 1 on, on ports that the kernel picked
-  // By the members' addresses. Each opens when first needed, and receives nothing.
-  std::map<Address, std::optional<UdpSocket>> senders_;
   ClusterId cluster_;
   ReceiveBuffer buffer_{kBatch};
   std::array<Stopwatch::time_point, kLanes> rests_until_{};

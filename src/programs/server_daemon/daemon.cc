@@ -76,6 +76,7 @@ void attend(const ServerConfig& config, ClusterId cluster, ControlLoop& loop,
 
 Result<> run_server(const ServerConfig& config, const ServerKeys& keys) {
   const Signals signals{SIGHUP, SIGPIPE, SIGXFSZ};
+  raise_file_limit();  // or many reply threads and HTTP clients could leave none for a save
   const auto told_to_stop = watch_for_stop();
   Reporter reporter(config.self.name);
   if (!config.events.empty()) TRY(reporter.append_events_to(config.events));

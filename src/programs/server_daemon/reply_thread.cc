@@ -94,20 +94,20 @@ bool ReplyThread::serve_sources() {
     const auto batch = source.queue.receive();
     if (batch.empty()) continue;
     counts_.by_xdp += batch.size();
-    serve(batch, &source.queue);
+    serve(batch, &source.queue, *common_);
     crowded_ = crowded_ || batch.size() >= kBacklog;
     if (source.lessor) source.lessor->replace(new_lease(*source.lessor));
     more = more || batch.size() == kBatch;
   }
   // Even an empty batch samples the wall clock, which later stamps are placed by.
   const auto known = ticketed_->receive(requests_);
-  serve(known, nullptr);
+  serve(known, nullptr, *ticketed_);
   const auto others = common_->receive(requests_);
-  if (!others.empty()) serve(others, nullptr);
+  if (!others.empty()) serve(others, nullptr, *common_);
   return more || known.size() == kBatch || others.size() == kBatch;
 }
 
-void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue) {
+void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue, const UdpSocket& socket) {
   const Briefing& briefing = briefing_.get();
   if (briefing.keys != keys_) {
     keys_ = briefing.keys;
@@ -124,12 +124,12 @@ void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue) {
   // alone, until a backlog makes the calls that it saves worth more.
   const size_t group = batch.size() >= kBacklog ? batch.size() / 4 : 1;
   for (size_t first = 0; first < batch.size(); first += group) {
-    answer(batch.subspan(first, std::min(group, batch.size() - first)), queue, *arrived_by,
+    answer(batch.subspan(first, std::min(group, batch.size() - first)), queue, socket, *arrived_by,
            briefing);
   }
 }
 
-void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue,
+void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue, const UdpSocket& socket,
                          const Instant& arrived_by, const Briefing& briefing) {
   const auto now = clock_.now(briefing.baseline);
   if (!now) {
@@ -157,7 +157,7 @@ void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue,
     }
   }
   if (queue) queue->flush();
-  counts_.unsent += count - common_->send({sendings.data(), count});
+  counts_.unsent += count - socket.send({sendings.data(), count});
 }
 
 void ReplyThread::pass_on(std::optional<Sighting>&& sighting, const Address& from) {

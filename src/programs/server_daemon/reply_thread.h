@@ -76,10 +76,10 @@ class ReplyThread {
   void run();
   // Takes a batch from each source. Returns whether any may have more.
   bool serve_sources();
-  // Replies leave the way that the batch came: by `queue`, or if that is null, by the socket.
-  void serve(std::span<const Received> batch, XdpQueue* queue);
-  void answer(std::span<const Received> group, XdpQueue* queue, const Instant& arrived_by,
-              const Briefing& briefing);
+  // Replies leave the way that the batch came: by `queue`, or if that is null, by `socket`.
+  void serve(std::span<const Received> batch, XdpQueue* queue, const UdpSocket& socket);
+  void answer(std::span<const Received> group, XdpQueue* queue, const UdpSocket& socket,
+              const Instant& arrived_by, const Briefing& briefing);
   void pass_on(std::optional<Sighting>&& sighting, const Address& from);
   // Nothing, unless the kernel should answer for the next moment.
   std::optional<Lease> new_lease(const Lessor& lessor);
@@ -95,7 +95,7 @@ class ReplyThread {
   std::atomic<bool> stopping_ = false;
 
   // The thread's own.
-  const UdpSocket* common_;  // also sends all replies
+  const UdpSocket* common_;
   const UdpSocket* ticketed_;
   std::vector<XdpSource> sources_;
   ThreadClock clock_;

@@ -13,6 +13,7 @@
 #include "tools/monitor/history.h"
 #include "tools/monitor/http.h"
 #include "tools/monitor/server_metrics.h"
+#include "tools/monitor/shared_reply.h"
 #include "tools/monitor/status_page.h"
 
 namespace sc {
@@ -112,14 +113,8 @@ class HttpMonitor final : public Monitor {
   }
 
   HttpReply cluster_status() {
-    const auto asked = Steady::now();
-    watched_until_ = asked + kWatchedFor;
-    const std::lock_guard lock(survey_mutex_);
-    if (asked - surveyed_at_ >= kSurveyEvery) {
-      surveyed_ = survey();
-      surveyed_at_ = Steady::now();
-    }
-    return surveyed_;
+    watched_until_ = Steady::now() + kWatchedFor;
+    return surveyed_.get([this] { return survey(); });
   }
 
   HttpReply survey() const {
@@ -142,9 +137,7 @@ class HttpMonitor final : public Monitor {
   mutable std::mutex published_mutex_;
   std::shared_ptr<const Published> published_;
   WidthHistory history_;
-  std::mutex survey_mutex_;
-  Steady::time_point surveyed_at_;
-  HttpReply surveyed_;
+  SharedReply surveyed_{kSurveyEvery, kSurveyTimeout + kCensusTimeout};
   std::atomic<Steady::time_point> watched_until_;
   CensusThread census_{[this] { return census_target(); }};
   std::unique_ptr<HttpServer> http_;  // last, so that its threads end first
@@ -153,9 +146,14 @@ class HttpMonitor final : public Monitor {
 }  // namespace
 
 Result<std::unique_ptr<Monitor>> Monitor::start(const Address& listen, ServerSnapshot first) {
-  auto monitor = std::make_unique<HttpMonitor>(std::move(first));
-  TRY(monitor->listen(listen));
-  return monitor;
+  // A running server calls this again while the port is taken, and must outlive a lack of threads.
+  try {
+    auto monitor = std::make_unique<HttpMonitor>(std::move(first));
+    TRY(monitor->listen(listen));
+    return monitor;
+  } catch (const std::system_error& error) {
+    return fail("can't serve HTTP on {}: {}", listen.text(), error.what());
+  }
 }
 
 }  // namespace sc
