@@ -34,8 +34,8 @@ listed = [json.loads(line) for line in listed if line.startswith("{")]
 clear = [(one["from_ns"], one["to_ns"]) for one in listed if one["kind"] == "clear"]
 cleared = sum(any(a <= low and high <= b for a, b in clear) for _, low, high in wrong)
 print(
-    f"{len(wrong)} of {pairs} reads on the bridged host lay wholly below an earlier one elsewhere, by "
-    f"up to {max(wrong, default=[0])[0] / 1e6:.2f} ms; `doubtful` lists {cleared} of them as clear; "
+    f"{len(wrong)} of {pairs} reads on the bridged host lay wholly below an earlier one elsewhere, "
+    f"by up to {max(wrong, default=[0])[0] / 1e6:.2f} ms; `doubtful` lists {cleared} as clear; "
     + sh("spanclock health --page /run/t/page20").stdout.strip()
 )
 sys.exit(1 if wrong else 0)

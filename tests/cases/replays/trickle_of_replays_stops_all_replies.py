@@ -31,7 +31,9 @@ for n in (*range(10, 18), 100):
 former_seed = socket.socket(type=socket.SOCK_DGRAM)
 former_seed.bind(("10.9.0.254", 7340))
 former_seed.settimeout(10)
-Path("c/hosts/east/old.toml").write_text('site = "east"\nseeds = ["10.9.0.254"]\nkeys = "host.keys"')
+Path("c/hosts/east/old.toml").write_text(
+    'site = "east"\nseeds = ["10.9.0.254"]\nkeys = "host.keys"'
+)
 lost = start(*f"{on(10)} spanclock-agent --config c/hosts/east/old.toml --page /run/t/old".split())
 Path("request").write_bytes(former_seed.recv(2000))
 lost.kill()
