@@ -91,7 +91,8 @@ Result<> write_admin(const Layout& layout, const ServerKeys& keys,
 }
 
 // Every file is judged before any is written.
-Result<> spread_keys(const Layout& layout, const ServerKeys& before, const ServerKeys& keys) {
+Result<> spread_keys(const Layout& layout, const ServerKeys& before, const ServerKeys& keys,
+                     const std::vector<Path>& left_out) {
   const auto check_replaceable = [&](const Path& file, ClusterId cluster,
                                      const KeyRing& ring) -> Result<> {
     if (cluster == keys.cluster && !takes_back(KeyStage::of(ring), before, keys)) return {};
@@ -103,7 +104,8 @@ Result<> spread_keys(const Layout& layout, const ServerKeys& before, const Serve
   };
   if (const auto old = load_admin_keys(layout.admin_keys()))
     TRY(check_replaceable(layout.admin_keys(), old->cluster, old->ring));
-  const auto servers = files_below(layout.folder() / "servers", "server.keys");
+  auto servers = files_below(layout.folder() / "servers", "server.keys");
+  for (const Path& file : left_out) std::erase(servers, file);
   for (const Path& file : servers) {
     if (const auto old = load_server_keys(file))
       TRY(check_replaceable(file, old->cluster, old->server));
@@ -218,12 +220,27 @@ Result<> lay_out_site(const Layout& layout, const std::string& site,
   return write_site(layout, keys, site, members, options);
 }
 
-Result<> rotate_keys(const Layout& layout, RotationStep step, const std::function<void()>& ask) {
+std::vector<Path> keys_of_outsiders(const Layout& layout, const std::vector<Member>& members) {
+  auto files = files_below(layout.folder() / "servers", "server.keys");
+  for (const Member& member : members) std::erase(files, layout.server_keys(member.name));
+  return files;
+}
+
+Result<> rotate_keys(const Layout& layout, RotationStep step,
+                     const std::function<std::vector<Path>()>& ask) {
   const Fd only_writer = TRY(lock(layout));
   const ServerKeys before = TRY(load_server_keys(layout.cluster_keys()));
   const ServerKeys after = TRY(rotated(before, step));
-  if (ask) ask();
-  return spread_keys(layout, before, after);
+  return spread_keys(layout, before, after, ask ? ask() : std::vector<Path>{});
+}
+
+Result<bool> renew_server_keys(const Layout& layout, const std::string& name) {
+  const Path file = layout.server_keys(name);
+  if (!present(file) || read_file(file) == read_file(layout.cluster_keys())) return false;
+  const Fd only_writer = TRY(lock(layout));
+  const ServerKeys keys = TRY(load_server_keys(layout.cluster_keys()));
+  TRY(write_keys(file, keys));
+  return true;
 }
 
 }  // namespace sc

@@ -72,9 +72,17 @@ Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
 Result<> lay_out_site(const Layout& layout, const std::string& site,
                       const std::vector<Member>& members, LayoutOptions options = {});
 
-// Takes one step of a rotation in every key file of the folder. Safe to run again if cut short.
-// `ask` is called first, while no other command can change the keys, and may throw.
+// The key files here of servers that are not among `members`.
+std::vector<Path> keys_of_outsiders(const Layout& layout, const std::vector<Member>& members);
+
+// Takes one step of a rotation in the folder's key files. Safe to run again if cut short.
+// `ask` is called first, while no other command can change the keys, and may throw. It gives the
+// servers' files that are to keep their old keys.
 Result<> rotate_keys(const Layout& layout, RotationStep step,
-                     const std::function<void()>& ask = {});
+                     const std::function<std::vector<Path>()>& ask = {});
+
+// Gives the present keys to a server's file that rotations have passed over. Returns whether it had
+// others.
+Result<bool> renew_server_keys(const Layout& layout, const std::string& name);
 
 }  // namespace sc

@@ -27,7 +27,8 @@ ClusterView look(Session& session) {
 
 }  // namespace
 
-void check_folder_is_current(const Layout& layout, RotationStep step, Duration timeout) {
+std::vector<Member> check_folder_is_current(const Layout& layout, RotationStep step,
+                                            Duration timeout) {
   const ServerKeys keys = or_stop(load_server_keys(layout.cluster_keys()));
   const ServerKeys next = or_stop(rotated(keys, step));
   Session session(layout, timeout);
@@ -40,7 +41,7 @@ void check_folder_is_current(const Layout& layout, RotationStep step, Duration t
          "they came from, or copy that server's server.keys over cluster.keys.",
          member.name);
   }
-  if (step != RotationStep::use) return;
+  if (step != RotationStep::use) return view.roster.members;
   // Only an answer under the new key shows that a server has this secret for its generation.
   session.send_with(next.admin);
   session.restart_timeout();
@@ -53,6 +54,7 @@ void check_folder_is_current(const Layout& layout, RotationStep step, Duration t
          "keys of another folder: copy this one's files to every node, and send them SIGHUP.",
          member.name);
   }
+  return view.roster.members;
 }
 
 void check_remote_reads(const Layout& layout, Duration timeout) {

@@ -8,7 +8,9 @@ namespace sc::cli {
 
 // The folder must hold the keys that the servers use, or later ones. One from a backup would bring
 // retired keys back, and a second copy would give other secrets the same generation.
-void check_folder_is_current(const Layout& layout, RotationStep step, Duration timeout);
+// Returns the members.
+std::vector<Member> check_folder_is_current(const Layout& layout, RotationStep step,
+                                            Duration timeout);
 
 // Remote reads come from machines that are in no list, so only their requests show their key.
 // This waits for the old key to fall out of use, and gives up if it is still used after `timeout`.
