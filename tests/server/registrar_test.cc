@@ -5,6 +5,7 @@
 
 #include "common/base/vectors.h"
 #include "protocol/cluster/scope_changes.h"
+#include "protocol/cluster/scope_room.h"
 
 namespace sc {
 namespace {
@@ -65,6 +66,42 @@ class Registering : public testing::Test {
   uint64_t sequence = 0;
   bool waited = true;  // since the register came from disks
 };
+
+TEST_F(Registering, ARegionThatHasNoRoomIsRefusedUntilEndedOnesAreFreed) {
+  const auto renamed = [&](int turn) {
+    Roster next = roster;
+    next.settings.regions[0].name = fmt::format("{:063}", turn);
+    return next;
+  };
+  const auto end_changes = [&] {
+    revise();
+    revise(mapped(table.entries, [](const ScopeEntry& one) {
+      return ScopeReport{one.key, one.electorate.generation, true};
+    }));
+  };
+  roster.settings.feature_level = kOwnScopesLevel;
+  int turn = 0;
+  for (; check_scope_room(table, roster, renamed(turn)); ++turn) {
+    roster = renamed(turn);
+    end_changes();
+    ASSERT_NE(table.find({Scope::region, id_of(roster.settings.regions[0].name)}), nullptr);
+  }
+  EXPECT_GT(turn, 100);
+  Roster smaller = roster;
+  smaller.members.pop_back();
+  EXPECT_TRUE(check_scope_room(table, roster, smaller));
+
+  // As release 0.5.0 would have saved them.
+  for (; turn < 250; ++turn) {
+    roster = renamed(turn);
+    end_changes();
+    ASSERT_TRUE(fits_its_room(table));
+  }
+  set_time(frame.horizon + 1h);
+  revise();
+  EXPECT_NE(table.find({Scope::region, id_of(roster.settings.regions[0].name)}), nullptr);
+  EXPECT_TRUE(check_scope_room(table, roster, renamed(turn)));
+}
 
 TEST_F(Registering, AnEvenSiteGetsAnOutsiderFromItsRegionAndOneThatOnlyVotesHasNoScope) {
   ASSERT_TRUE(revise());

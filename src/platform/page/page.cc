@@ -184,8 +184,10 @@ bool PageWriter::drop_if_damaged() {
 }
 
 Result<> PageWriter::name_clock(const ClockOptions& clock) {
-  if (encode(Notes{clock, Bytes(kLargestNotes)}).size() > sizeof(NotesRecord::bytes))
-    return fail("the paths of the software clock and the VMClock may be 458 bytes long in all");
+  const size_t room = sizeof(NotesRecord::bytes) - encode(Notes{{}, Bytes(kLargestNotes)}).size();
+  if (clock.software_clock.size() + clock.vmclock.size() > room)
+    return fail("the paths of the software clock and the VMClock may be {} bytes long in all",
+                room);
   encoded_clock_ = encode(clock);
   clock_key_ = clock_key_of(clock);
   const PageContents left =

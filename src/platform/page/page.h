@@ -20,7 +20,7 @@ namespace sc {
 
 inline constexpr const char* kDefaultPage = "/run/spanclock/page";
 // The agent's notes: its diagnostics, in its own encoding.
-inline constexpr size_t kLargestNotes = 1216;
+inline constexpr size_t kLargestNotes = 1312;
 // What the agent leaves for its successor alone. Zeros until one has written it.
 using PageMemory = std::array<uint8_t, 64>;
 // More of that, where scopes have their own steerers. Zeros elsewhere.

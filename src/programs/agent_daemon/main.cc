@@ -97,7 +97,10 @@ Result<Options> parse_options(int argc, char** argv) {
         return fail("unknown option {}; see --help", words[optind - 1]);
     }
   }
-  if (options.site && options.site->empty()) return fail("--site needs a name");
+  if (options.site && (options.site->empty() || options.site->size() > kLongestName))
+    return fail("--site needs a name of 1 to {} bytes", kLongestName);
+  if (options.name && options.name->size() > kLongestName)
+    return fail("--name takes up to {} bytes", kLongestName);
   if (optind < argc) return fail("unexpected '{}'; a file goes after --config", words[optind]);
   return options;
 }

@@ -8,7 +8,7 @@ namespace sc {
 UtcLogThread::~UtcLogThread() {
   stopping_ = true;
   work_.wake();
-  if (thread_.joinable()) thread_.join();
+  thread_.join();
 }
 
 void UtcLogThread::offer(const Service& service, uint64_t cluster, const Instant& now) {
@@ -18,7 +18,6 @@ void UtcLogThread::offer(const Service& service, uint64_t cluster, const Instant
   last_ = service.utc;
   next_ = std::chrono::steady_clock::now() + kPeriod;
   if (!entries_.push(*entry)) ++lost_;
-  if (!thread_.joinable()) thread_ = std::thread([this] { run(); });
   work_.wake();
 }
 

@@ -19,7 +19,7 @@ class UtcLogThread {
   UtcLogThread& operator=(const UtcLogThread&) = delete;
   ~UtcLogThread();  // waits for what is queued
 
-  // Logs the offset if it is new, and a period after the last. The thread starts with the first.
+  // Logs the offset if it is new, and a period after the last.
   void offer(const Service& service, uint64_t cluster, const Instant& now);
   uint64_t lost_entries() const { return lost_; }
 
@@ -33,7 +33,7 @@ class UtcLogThread {
   BoundedQueue<utc_log::Entry, 64> entries_;
   std::atomic<uint64_t> lost_ = 0;
   std::atomic<bool> stopping_ = false;
-  std::thread thread_;
+  std::thread thread_{[this] { run(); }};  // at once, since none may be to be had later
 };
 
 }  // namespace sc

@@ -27,7 +27,7 @@ std::map<ServerId, Fitness> blame_cuts(const std::vector<Hearing>& anchors, cons
 
 // A steerer's messages take one relay at most. This is the anchor that would reach the most anchors
 // so, if that is more than the steerer does, and otherwise 0. `beyond` are those that don't answer
-// it.
+// it, and so are not among `anchors`.
 ServerId reaches_further(const std::vector<Hearing>& anchors, const std::vector<ServerId>& beyond,
                          const Member& steerer);
 

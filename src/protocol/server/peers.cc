@@ -21,7 +21,7 @@ constexpr Duration kDisputeLifetime = 10s;
 constexpr int kUsualOver = 1024;
 // So many come first. One exchange may have been late, or have taken another route.
 constexpr int kFirstExchanges = 8;
-// So many fit a report.
+// About so many fit a report; see `body_of`.
 constexpr size_t kMostLinks = 160;
 
 bool is_current(const Peers::Peer& peer, LocalTime now) {

@@ -1,0 +1,134 @@
+// Whatever a server sends fits its room, with every field filled and every list at its limit.
+
+#include "../support/fullest.h"
+#include "protocol/cluster/scope_changes.h"
+#include "protocol/cluster/scope_room.h"
+#include "protocol/quorum/transport.h"
+#include "protocol/server/bodies.h"
+#include "protocol/server/scope_watch.h"
+#include "protocol/steering/rule.h"
+
+namespace sc::test {
+namespace {
+
+std::vector<ServerId> ids(size_t count) { return std::vector<ServerId>(count); }
+
+Bytes noise(size_t size) {
+  Bytes bytes(size);
+  std::ranges::generate(bytes, Random{1});  // so that it can't be compressed
+  return bytes;
+}
+
+TEST(LargestMessages, AReportKeepsItsLinksToAllAnchors) {
+  ProbeReply reply{.unheard = ids(kMostServers)};
+  for (Knowledge& known : reply.report.times.all) known.estimates.resize(4);
+  for (OscillatorId peer = 1; peer <= kMostRows; ++peer) reply.report.links.push_back({peer});
+  reply.report.floors.resize(kMostRows);
+  const Bytes body = body_of(fullest(reply));
+  EXPECT_LE(body.size(), kLargestBody);
+  const auto read = std::get<ProbeReply>(decode<TimeMessage>(body).value());
+  EXPECT_EQ(read.unheard.value().size(), kMostServers);
+  EXPECT_GE(read.report.links.size(), kMostAnchors);
+  EXPECT_EQ(read.report.links.back().peer, read.report.links.size());
+  EXPECT_EQ(read.report.floors.size(), read.report.links.size());
+}
+
+TEST(LargestMessages, TheOthersAboutTimeFitABody) {
+  const auto size_of = [](const TimeMessage& message) { return body_of(fullest(message)).size(); };
+  const Pins pins{std::vector<Pin>(kScopes.size())};
+  EXPECT_LE(size_of(Probe{.anchors = ids(kMostAnchors), .pins = pins, .rows = ids(kMostRows)}),
+            kLargestBody);
+  const VoterList all{ids(kMostServers)};
+  EXPECT_LE(size_of(Join{.electorate = {.voters = all, .old = all}}), kLargestBody);
+  EXPECT_LE(size_of(Joined{}), kLargestBody);
+  Frame news{.anchors = ids(kMostAnchors)};
+  news.timelines.emplace_back().rows.resize(kMostAnchorsPerSite);
+  EXPECT_LE(size_of(Claim{.news = news}), kLargestBody);
+  PollReply reply;
+  reply.answers.resize(kScopes.size());
+  reply.in_own_eras.resize(kScopes.size());
+  reply.machines.resize(kMostServers);
+  EXPECT_LE(size_of(reply), kLargestBody);
+}
+
+TEST(LargestMessages, AHeartbeatFitsItsFragments) {
+  quorum::Heartbeat heartbeat{.successors = ids(quorum::kMostSuccessors),
+                              .head = {.payload = noise(kLargestPayload)},
+                              .unheard = Bytes(kMostServers / 8),
+                              .receipts = {{std::vector<quorum::Receipt>(quorum::kMostReceipts)}}};
+  heartbeat.head.history.branches.resize(quorum::kMostBranches);
+  EXPECT_LE(quorum::Packed(fullest(heartbeat)).datagrams.size(), kMostFragments);
+}
+
+TEST(LargestMessages, AVoteAndAnAckFitWithTheirWatch) {
+  Watch watch;
+  watch.readers.resize(kEnoughHosts);
+  quorum::VoteReply vote{.newer = {{.payload = noise(kLargestPayload)}}, .watch = watch};
+  vote.newer->history.branches.resize(quorum::kMostBranches);
+  EXPECT_LE(quorum::Packed(fullest(vote)).datagrams.size(), kMostFragments);
+  EXPECT_EQ(quorum::Packed(fullest(quorum::Ack{.stall = {{watch}}})).datagrams.size(), 1);
+  const Claimed claimed{.watch = encode(fullest(ScopeWatch{watch}))};
+  EXPECT_LE(body_of(fullest(claimed)).size(), kLargestBody);
+}
+
+// At every limit of the manual. Only the servers' and sites' names have `length` bytes.
+Roster largest_roster(size_t length) {
+  const auto name = [](char kind, size_t n, size_t size) {
+    return fmt::format("{}{:0{}}", kind, n, size - 1);
+  };
+  Roster roster{.settings = {.feature_level = kOwnScopesLevel}};
+  Settings& settings = roster.settings;
+  for (uint32_t n = 0; n < kMostServers; ++n) {
+    const Address address = Address::v4(0x0a000001 + n, 7340);
+    roster.members.push_back(
+        {name('s', n, length), name('p', n % kMostSites, length), address, address});
+    if (n < kMostUtcReferences) settings.utc_references.push_back(roster.members[n].name);
+  }
+  for (size_t n = 0; n < kMostHostSites; ++n)
+    settings.host_sites.push_back(name('h', n, kLongestName));
+  for (size_t n = 0; n < kMostSites; ++n) {
+    const std::string& site = roster.members[n].site;
+    settings.places.push_back({site});
+    settings.unmasked_sites.push_back(site);
+    settings.anchor_sites.push_back(site);
+    settings.regions.push_back({name('r', n, kLongestName), {site}});
+    settings.expected_widths.push_back({settings.regions[n].name, 10ms});
+    for (size_t other = 0; other < n; ++other)
+      settings.floors.push_back({site, roster.members[other].site, 1us});
+  }
+  return roster;
+}
+
+TEST(LargestMessages, ARosterIsRefusedOrCanBeFetchedEvenAfterARecoveryOnOneServer) {
+  for (const size_t length : {32, 40, 48, 63}) {
+    const Roster roster = largest_roster(length);
+    if (const auto sound = validate(roster); !sound) {
+      EXPECT_GT(length, 32) << sound.error();
+      continue;
+    }
+    quorum::Configuration configuration{.settings = roster.settings};
+    for (const Member& member : roster.members) configuration.seats.push_back({member});
+    for (const bool recovered : {false, true}) {
+      for (quorum::Seat& seat : std::span{configuration.seats}.subspan(1))
+        seat.transition = recovered ? quorum::Transition::leaving : quorum::Transition::staying;
+      configuration.leave_joint();
+      follow_roster(configuration.scopes, configuration.roster(), {1, 1});
+      for (ScopeEntry& entry : configuration.scopes.entries) entry.birth.emplace();
+      ASSERT_TRUE(fits_its_room(configuration.scopes)) << length;
+      EXPECT_LE(quorum::Membership(configuration).pieces().size(), kMostPieces);
+    }
+  }
+}
+
+TEST(LargestMessages, TheRoomForScopesAllowsForEveryField) {
+  const VoterList one{ids(1)};
+  const Electorate joint{.voters = one, .old = one};
+  const Member member{"s", "p"};
+  ScopeTable table{.entries = {{.name = "r", .electorate = joint, .last = joint}}};
+  const size_t needed = room_needed(table, {0, {.feature_level = kOwnScopesLevel}, {}});
+  table.former = {member};
+  EXPECT_GE(needed + encode(member).size(), encode(fullest(table)).size());
+}
+
+}  // namespace
+}  // namespace sc::test
