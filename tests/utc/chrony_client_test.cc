@@ -15,7 +15,7 @@ Instant now() { return {1, LocalTime{system_clock(CLOCK_MONOTONIC_RAW)}}; }
 ReferenceNews first_news(ChronyClient& client) {
   std::optional<ReferenceNews> news;
   EXPECT_TRUE(eventually([&] {
-    news = client.step(now, 100);
+    news = client.step(now, {.era = {.oscillator_ppm = 100}});
     return news && (*news || news->error() != ReferenceState::silent);
   }));
   return news.value();
@@ -23,7 +23,7 @@ ReferenceNews first_news(ChronyClient& client) {
 
 bool comes_to(ChronyClient& client, ReferenceState state) {
   return eventually([&] {
-    const auto news = client.step(now, 100);
+    const auto news = client.step(now, {.era = {.oscillator_ppm = 100}});
     return news && *news && (*news)->state == state;
   });
 }
@@ -59,7 +59,7 @@ TEST(ChronyClient, FollowsTheSelectedSourceThroughTheList) {
   chronyd.selected = 0;
   chronyd.correction = 5;
   EXPECT_TRUE(eventually([&] {
-    const auto news = client.step(now, 100);
+    const auto news = client.step(now, {.era = {.oscillator_ppm = 100}});
     return news && *news && (*news)->utc.earliest > UtcTime{system_clock(CLOCK_REALTIME) + 4s};
   }));
 }

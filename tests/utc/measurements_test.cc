@@ -473,6 +473,31 @@ TEST(Measurements, APulseDoesNotNumberTheSeconds) {
   }
 }
 
+// The server is down while the clock is stepped. Its few samples are then wide, or its many old.
+TEST(Measurements, NeitherOldNorWideSamplesLetAPulsePassWithoutANumber) {
+  for (const auto& [ran, down] : {std::pair{14s, 3h}, {200s, 5h}}) {
+    Reference reference;
+    reference.set_leap_list(LeapList::needless());
+    const Duration start = (kMidnight - 100h).time_since_epoch();
+    for (Duration raw{}; raw < ran + down + 200s; raw += raw == ran ? down : kReferencePeriod) {
+      const Duration moved = raw <= ran ? 0s : -1s;
+      const Duration polled = raw - raw % 4s;
+      const Measurement pulse{.error = kBound + polled / 4s % 2 * 1ns,
+                              .age = floor<std::chrono::seconds>(raw - polled) + 7s,
+                              .spread = 4s};
+      const WallReading clocks{.wall = raw + start + moved, .adjusted = start + moved};
+      const ReferenceNews news = reference.read({.bound = kBound,
+                                                 .updated = UtcTime{start + polled},
+                                                 .interval = 4s,
+                                                 .measurement = pulse,
+                                                 .is_numbered = raw <= ran},
+                                                1, clocks, clocks, 100);
+      if (raw < ran) continue;
+      ASSERT_GE(news.value().utc.latest, UtcTime{raw + start}) << down / 1h << " hours";
+    }
+  }
+}
+
 TEST(Measurements, AFirstPulseNeedsANumber) {
   Reference reference;
   reference.set_leap_list(LeapList::needless());

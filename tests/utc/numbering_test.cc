@@ -24,9 +24,14 @@ class FirstPulse : public testing::Test {
       const uint32_t index = numbering.next_index();
       numbering.on_source(index < sources.size() ? sources[index] : SourceReply{});
       raw += kReferencePeriod;
-      numbered = numbering.vouches_for(tracking, {.wall = raw + adjusted, .adjusted = adjusted});
+      numbered =
+          numbering.vouches_for(tracking, {.wall = raw + adjusted, .adjusted = adjusted}, agreed());
     }
     return numbered;
+  }
+  std::optional<UtcSpan> agreed() const {
+    if (!agreed_within) return std::nullopt;
+    return UtcSpan{UtcTime{raw}, UtcTime{raw}}.padded(*agreed_within);
   }
   // Once the last source has measured again.
   bool after_a_poll() {
@@ -38,6 +43,7 @@ class FirstPulse : public testing::Test {
   Tracking tracking;
   std::vector<SourceReply> sources{
       {.listed = true, .selected = Measurement{}, .id = 1, .newest = 0ns, .is_clock = true}};
+  std::optional<Duration> agreed_within;  // the cluster's UTC, of `raw`
   Duration raw{};
   Duration adjusted{};
 };
@@ -78,18 +84,28 @@ TEST_F(FirstPulse, AStartOfChronydThatWasWatchedNumbersItThroughLaterUpdates) {
   EXPECT_TRUE(is_numbered());
 }
 
-TEST_F(FirstPulse, AnOnlySourceGivesTheWholeTimeUnlessChronydStartedOnLocal) {
-  sources.front().stratum = 9;
-  EXPECT_FALSE(is_numbered());
-  sources.front().stratum = 0;
-  EXPECT_TRUE(is_numbered());
+TEST_F(FirstPulse, NoListOfReferenceClocksNumbersIt) {
+  for (int poll = 0; poll < 5; ++poll) EXPECT_FALSE(after_a_poll());
+  for (const Duration ahead : {-900ms, 0ms}) {
+    sources = {sources.front(), other_clock(ahead)};
+    for (int poll = 0; poll < 5; ++poll) EXPECT_FALSE(after_a_poll());
+  }
 }
 
-TEST_F(FirstPulse, EveryOtherClockMustBeOnTheSameSecond) {
-  sources.push_back(other_clock(-900ms));
+TEST_F(FirstPulse, NorDoesASourceThatAllowsTheNextSecond) {
+  agreed_within = 2s;
+  sources.push_back(ntp(0ns));
+  sources.back().error = 2s;
   for (int poll = 0; poll < 5; ++poll) EXPECT_FALSE(after_a_poll());
-  sources.back().newest = 100ms;
-  EXPECT_TRUE(after_a_poll());
+}
+
+TEST_F(FirstPulse, TheClustersUtcNumbersItIfItAgreesWhateverElseIsListed) {
+  sources.insert(sources.end(), {ntp(std::nullopt), other_clock(450ms)});
+  agreed_within = 20ms;
+  for (const Duration step : {-1000ms, 100ms, 0ms}) {
+    adjusted = step;
+    EXPECT_EQ(is_numbered(), step == 0ms);
+  }
 }
 
 }  // namespace

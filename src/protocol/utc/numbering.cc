@@ -10,12 +10,17 @@ namespace {
 // An interleaved or filtered measurement may reach back to the one before it.
 constexpr int kChangesNeeded = 2;
 
+// chronyd's time is `ahead` of a source's. One whose `error` reaches the next second says nothing.
+bool bears_out(Duration ahead, Duration error, Duration chronyds_bound) {
+  return error <= kNearlyHalfASecond &&
+         abs(ahead) <= std::min(error + chronyds_bound + kNotableMove, kNearlyHalfASecond);
+}
+
 }  // namespace
 
 void Numbering::on_source(const SourceReply& source) {
   if (!source.listed) {
     sources_.erase(sources_.lower_bound(std::exchange(next_, 0)), sources_.end());
-    saw_whole_list_ = true;
     return;
   }
   Source& one = sources_.try_emplace(next_++, Source{source}).first->second;
@@ -42,28 +47,19 @@ void Numbering::follow(const Tracking& tracking, const WallReading& clock) {
 bool Numbering::ntp_agrees(Duration bound) const {
   return std::ranges::any_of(sources_ | std::views::values, [&](const Source& one) {
     return !one.last.is_clock && one.changes == kChangesNeeded &&
-           abs(one.last.newest.value_or(kLargestDuration)) <=
-               std::min(one.last.error + bound + kNotableMove, kNearlyHalfASecond);
+           bears_out(one.last.newest.value_or(kLargestDuration), one.last.error, bound);
   });
 }
 
-// With no NTP source, chronyd can have started only on a reference clock that gives the whole time,
-// or on `local`, whose stratum the pulses then keep. Any of the clocks may be that one.
-bool Numbering::clocks_number_themselves() const {
-  return saw_whole_list_ && !sources_.empty() &&
-         std::ranges::all_of(sources_ | std::views::values, [](const Source& one) {
-           const SourceReply& source = one.last;
-           if (!source.is_clock) return false;
-           if (source.selected) return source.stratum == 0;
-           return !source.newest ||
-                  (one.changes == kChangesNeeded && abs(*source.newest) <= kNearlyHalfASecond);
-         });
-}
-
-bool Numbering::vouches_for(const Tracking& tracking, const WallReading& clock) {
+bool Numbering::vouches_for(const Tracking& tracking, const WallReading& clock,
+                            const std::optional<UtcSpan>& agreed) {
   follow(tracking, clock);
-  numbered_ = numbered_ || tracking.was_gathering || ntp_agrees(tracking.bound) ||
-              clocks_number_themselves();
+  numbered_ = numbered_ || tracking.was_gathering || ntp_agrees(tracking.bound);
+  if (agreed && !numbered_) {
+    const UtcTime middle = agreed->earliest + agreed->half_width();
+    numbered_ = bears_out(UtcTime{clock.wall + tracking.correction} - middle,
+                          agreed->half_width() + clock.blur, tracking.bound);
+  }
   return numbered_;
 }
 

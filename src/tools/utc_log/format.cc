@@ -7,6 +7,8 @@
 
 #include "platform/os/files.h"
 
+#include "protocol/sync/agreed_utc.h"
+
 namespace sc::utc_log {
 namespace {
 
@@ -107,15 +109,9 @@ std::optional<Header> header_in(Numbers& numbers, int version) {
 }  // namespace
 
 std::optional<Entry> entry_of(const Service& service, uint64_t cluster, const Instant& now) {
-  const auto& estimate = service.times.cluster().estimate;
-  if (!service.utc || !service.utc->known() || !service.member || !estimate ||
-      service.oscillator != now.oscillator)
-    return std::nullopt;
+  const auto utc = agreed_utc(service, now);
+  if (!utc) return std::nullopt;
   const Era& era = service.era;
-  const Rates rates = era.rates();
-  const Span span = estimate->at(now.ticks, rates);
-  const UtcSpan utc{service.utc->moved(span.earliest, rates.real_per_cluster).utc().earliest,
-                    service.utc->moved(span.latest, rates.real_per_cluster).utc().latest};
   Entry entry{{cluster, era.id, era.oscillator_ppm, era.slew_ppm, {{kClusterScope}}},
               {{service.utc}}};
   for (const Scope scope : {Scope::region, Scope::site}) {
@@ -126,7 +122,7 @@ std::optional<Entry> entry_of(const Service& service, uint64_t cluster, const In
     if (own != era) entry.header.own_eras[scope] = {own.id, own.oscillator_ppm, own.slew_ppm};
     const Rates own_rates = own.rates();
     entry.offsets[scope] =
-        UtcOffset::of(utc, service.utc->leap, time.estimate->at(now.ticks, own_rates),
+        UtcOffset::of(*utc, service.utc->leap, time.estimate->at(now.ticks, own_rates),
                       own_rates.real_per_cluster);
   }
   return entry;
