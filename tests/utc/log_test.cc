@@ -165,6 +165,18 @@ TEST_F(UtcLog, ASitesOffsetTakesTwoServers) {
   EXPECT_THAT(offset_us(kNoon + 5s, {"--scope", "east"}), between(-100, 250));
 }
 
+TEST_F(UtcLog, ACopyOfALogIsNoSecondServer) {
+  const Words convert{"convert", ns(kNoon + 15s), "--scope", "east"};
+  write(kNoon, 10s);
+  copy_file(file(), folder / "2027-01-06.s1-early.utc");
+  write(kNoon + 11s, 10s);
+  EXPECT_THAT(utc(convert).err, HasSubstr("two of its servers"));
+  copy_file(file(), folder / "2027-01-06.s1-copy.utc");
+  EXPECT_THAT(utc(convert).err, HasSubstr("two of its servers"));
+  write(kNoon, 20s, 1us, 1, "s2");
+  EXPECT_EQ(utc(convert).code, 0);
+}
+
 TEST_F(UtcLog, EntriesThatContradictEachOtherAreReported) {
   write(kNoon, 10s);
   write(kNoon + 11s, 10s, 800us);

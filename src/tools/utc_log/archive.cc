@@ -153,6 +153,23 @@ Result<> Archive::load(Day first, Day last) {
   return {};
 }
 
+// A narrower scope's entries come from one server's own readings, so two logs that share one are
+// of the same server, whatever their names. The longest stands for them all.
+bool Archive::is_a_copy(const std::string& server, std::span<const UtcOffset> entries,
+                        const Timescales::value_type& logs) {
+  if (logs.first.scope == Scope::cluster) return false;
+  const size_t length = logs.second.at(server).offsets.size();
+  return std::ranges::any_of(logs.second, [&](const auto& log) {
+    const Series& other = log.second;
+    const auto shared = [&](const UtcOffset& entry) {
+      return std::ranges::count(
+                 std::ranges::equal_range(other.offsets, entry.at, {}, &UtcOffset::at), entry) > 0;
+    };
+    return std::forward_as_tuple(other.offsets.size(), log.first) > std::tie(length, server) &&
+           std::ranges::any_of(entries, shared);
+  });
+}
+
 std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& logs,
                                                  ClusterTime stamp) {
   Candidate found{{.timescale = logs.first}};
@@ -175,6 +192,7 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
       logs.first.scope == Scope::cluster ? std::min(closest + kGap, kReach) : kReach;
   std::vector<UtcOffset> by_server;
   for (const auto& [server, series] : logs.second) {
+    if (is_a_copy(server, entries_around(series), logs)) continue;
     evidence.real_per_cluster = series.real_per_cluster;
     std::array<UtcOffset, 2> around;
     size_t count = 0;

@@ -81,6 +81,8 @@ class Archive {
   Result<bool> add(const Path& file, std::set<Path>& seen);
   Result<> read(const Path& file, Day day, const std::string& server);
   Result<> load(Day first, Day last);
+  static bool is_a_copy(const std::string& server, std::span<const UtcOffset> entries,
+                        const Timescales::value_type& logs);
   static std::optional<Candidate> weigh(const Timescales::value_type& logs, ClusterTime stamp);
 
   Selection selection_;
