@@ -22,7 +22,7 @@ constexpr size_t kRuns = 5;
 // Every host tells every server. The first `wide` of them are in trouble.
 void send_cards(const Rig& rig, size_t hosts, size_t wide) {
   const HostKeys keys = host_keys_of(rig.keys(), 1);
-  UdpSocket socket = must(UdpSocket::open(Address::v4(0x7f000001, 0)));
+  const UdpSocket socket = must(UdpSocket::open(Address::v4(0x7f000001, 0)));
   for (size_t n = 0; n < hosts; ++n) {
     HostRequest request{.nonce = n, .host = n + 1, .site = id_of(Rig::kSite)};
     request.era = {1, 100, 150, 250ms};

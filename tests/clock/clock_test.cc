@@ -96,7 +96,7 @@ TEST_F(SoftwareNode, KernelStampsTakeTheQueueOutOnBothKindsOfClock) {
   for (Clock* tested : {&clock, &real}) {
     Address loopback = must(resolve("127.0.0.1")).front();
     loopback.port = 0;
-    UdpSocket socket = must(UdpSocket::open(loopback, {.stamps = true}));
+    const UdpSocket socket = must(UdpSocket::open(loopback, {.stamps = true}));
     int tries = 0;  // the kernel takes a moment to start stamping
     while (tries < 200 && !stamps_beat_the_queue(*tested, socket)) ++tries;
     EXPECT_LT(tries, 200);

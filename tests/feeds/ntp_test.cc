@@ -25,7 +25,7 @@ uint64_t number(ByteView packet, size_t at, size_t size) {
 
 // What the reply says of cluster time, or nothing if none comes.
 std::optional<Span> ask(const Address& server) {
-  UdpSocket socket = must(UdpSocket::open(*Address::parse("127.0.0.1:0")));
+  const UdpSocket socket = must(UdpSocket::open(*Address::parse("127.0.0.1:0")));
   socket.send(server, request());
   if (!wait_readable(socket.fd(), 500ms)) return std::nullopt;
   ReceiveBuffer buffer(1);

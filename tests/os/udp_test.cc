@@ -63,7 +63,7 @@ TEST_P(Udp, ABatchArrivesInOrderDespiteADatagramThatIsRefused) {
 }
 
 TEST_P(Udp, AnOverlongDatagramIsNeverHandedOnInPart) {
-  UdpSocket socket = open();
+  const UdpSocket socket = open();
   socket.send(socket.local(), Bytes(kLargestReceived + 1, 1));
   socket.send(socket.local(), Bytes(kLargestReceived, 1));
   const auto arrived = receive(socket, 2);
@@ -73,7 +73,7 @@ TEST_P(Udp, AnOverlongDatagramIsNeverHandedOnInPart) {
 }
 
 TEST_P(Udp, AReceiveStampLeavesOutTheTimeInTheQueue) {
-  UdpSocket socket = open();
+  const UdpSocket socket = open();
   // The kernel switches stamping on with a delay.
   for (int attempt = 0; attempt < 500; ++attempt) {
     const Duration before = wall();
@@ -117,8 +117,8 @@ TEST(Udp, ChangesOnlyAPortThatTheKernelPicked) {
 
 TEST(UdpWildcard, AReplyLeavesFromTheAddressThatWasAsked) {
   for (const Address& wildcard : {at("0.0.0.0:0"), kAnyAddress}) {
-    UdpSocket server = UdpSocket::open(wildcard).value();
-    UdpSocket client = UdpSocket::open(at("127.0.0.1:0")).value();
+    const UdpSocket server = UdpSocket::open(wildcard).value();
+    const UdpSocket client = UdpSocket::open(at("127.0.0.1:0")).value();
     const Address asked{at("127.0.0.77:0").ip, server.local().port};
     client.send(asked, as_bytes("ping"));
     const Arrival request = receive(server, 1).at(0);

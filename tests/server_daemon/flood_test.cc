@@ -21,7 +21,7 @@ class Flood : public RunningCluster {
   bool outlasts(const Bytes& request, const std::vector<Bytes>& flood) {
     const Address& server = rig->member(0).address;
     LoadSource source = LoadSource::open(server, 4, flood).value();
-    UdpSocket host = UdpSocket::open(kAnyAddress).value();
+    const UdpSocket host = UdpSocket::open(kAnyAddress).value();
     rig->process(0).signal(SIGSTOP);
     source.send(server, 50'000);
     host.send(server, request);
@@ -53,7 +53,7 @@ TEST_F(Flood, ATicketGetsARequestPastJunkLoadAndReplays) {
 }
 
 TEST_F(Flood, AStaleTicketIsAnsweredWhileThereIsRoom) {
-  UdpSocket host = UdpSocket::open(kAnyAddress).value();
+  const UdpSocket host = UdpSocket::open(kAnyAddress).value();
   ReceiveBuffer buffer(1);
   EXPECT_TRUE(eventually([&] {
     host.send(rig->member(0).address, seal_request({}, keys, time() - 1h));

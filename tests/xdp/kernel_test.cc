@@ -192,7 +192,7 @@ TEST_F(ByKernel, DirectoriesGarbageAndOtherPortsAreAsWithoutIt) {
     expect_all_kernels_to_answer();
     noise.send(address, 100);
     EXPECT_TRUE(reaches_a_socket({address.ip, 9000}));
-    UdpSocket socket = must(UdpSocket::open(kAnyAddress));
+    const UdpSocket socket = must(UdpSocket::open(kAnyAddress));
     std::optional<HostReply> reply;
     ASSERT_TRUE(eventually([&] {
       socket.send(address, seal_request({.listing = Listing::servers_site}, keys()));
@@ -215,7 +215,7 @@ TEST_P(CardsByKernel, TheServerListsEveryHostWhoseCardItsKernelAnswered) {
   ASSERT_TRUE(eventually([&] {
     for (int n = 0; n < 50 && by_kernel.size() < 100; ++n) {
       // The port chooses the queue, and only the crowd's queue has a lease.
-      UdpSocket socket = must(UdpSocket::open(kAnyAddress));
+      const UdpSocket socket = must(UdpSocket::open(kAnyAddress));
       const HostCard card{
           .id = ++id, .name = fmt::format("h{}", id), .site = Rig::kSite, .run = 1, .serial = 1};
       socket.send(rig->member(0).address, seal_request({.nonce = id, .card = card}, host));

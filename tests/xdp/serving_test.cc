@@ -17,7 +17,7 @@ TEST_F(ByXdp, EveryRequestOnEveryQueueGetsItsOwnReply) {
   const HostKeys host = keys();
   constexpr size_t kRequests = 10'000;  // more than all queues have frames
   for (uint64_t nonce = 0; nonce < kRequests; ++nonce) {
-    UdpSocket socket = must(UdpSocket::open(kAnyAddress));
+    const UdpSocket socket = must(UdpSocket::open(kAnyAddress));
     const Listing listing = nonce % 7 == 0 ? Listing::hosts_site : Listing::none;
     std::optional<HostReply> reply;
     do {
@@ -40,7 +40,7 @@ TEST_F(ByXdp, TheSocketsAnswerForAQueueThatCannotSend) {
   shell_in(0, "! ethtool -L eth0 tx 1");  // the kernel keeps the queues that are in use
   constexpr size_t kPorts = 200;          // which spread over the queues
   for (size_t n = 0; n < kPorts; ++n) {
-    UdpSocket socket = must(UdpSocket::open(kAnyAddress));
+    const UdpSocket socket = must(UdpSocket::open(kAnyAddress));
     socket.send(rig->member(0).address, request());
     ASSERT_TRUE(open_reply(next(socket), keys())) << n;
   }
@@ -83,7 +83,7 @@ TEST_F(ByXdp, OtherTrafficIsUntouchedEvenWhileAPausedServersQueuesAreFull) {
 
 TEST_F(ByXdp, ARequestWithIpOptionsIsAnsweredByTheSockets) {
   bring_up(connect(1));
-  UdpSocket socket = must(UdpSocket::open(Address::v4(INADDR_ANY, 0)));
+  const UdpSocket socket = must(UdpSocket::open(Address::v4(INADDR_ANY, 0)));
   const std::array<uint8_t, 4> padding{1, 1, 1, 1};
   ASSERT_EQ(setsockopt(socket.fd(), IPPROTO_IP, IP_OPTIONS, padding.data(), padding.size()), 0);
   socket.send(rig->member(0).address, request());
@@ -173,7 +173,7 @@ TEST_P(QueuedByXdp, TheWaitStaysOutOfTheWidthAndNoArrivalIsEarly) {
   const Machine machine = must(Machine::identify());
   size_t narrow = 0;
   EXPECT_TRUE(eventually([&] {
-    UdpSocket socket = must(UdpSocket::open(kAnyAddress));
+    const UdpSocket socket = must(UdpSocket::open(kAnyAddress));
     const Bytes asking = request();
     pause(0);
     const LocalTime sent{machine.counter()};

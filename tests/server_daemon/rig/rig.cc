@@ -77,7 +77,7 @@ void Rig::found() const {
 }
 
 std::optional<HostReply> Rig::ask(size_t server, const HostKeys& keys, Duration patience) {
-  UdpSocket socket = must(UdpSocket::open(kAnyAddress));
+  const UdpSocket socket = must(UdpSocket::open(kAnyAddress));
   const HostRequest request{.nonce = random_u64(), .site = id_of(kSite)};
   socket.send(member(server).address, seal_request(request, keys));
   ReceiveBuffer buffer(1);
