@@ -331,6 +331,14 @@ TEST_F(AfterAStep, HostsThatDoNotSayOrCanNoLongerReadAreNotWaitedFor) {
   EXPECT_TRUE(cleared());
 }
 
+TEST_F(AfterAStep, ARemoteReaderIsAHostThatHasNotStepped) {
+  hosts_machine = 0;
+  hear_host(WallClock::unsaid);
+  step(false);
+  run_beside_a_stepped_site(400ms);
+  EXPECT_TRUE(covered());
+}
+
 TEST_F(AfterAStep, ServersOfItsOwnSiteDoNot) {
   step(true);
   behind["2"] = behind["3"] = kStep;

@@ -61,13 +61,17 @@ void OwnClock::Window::admit_jump(Duration jump) {
 }
 
 void OwnClock::admit_jump(Duration jump, const Since& since, AgentCounts& counts) {
+  admit_covered_freeze(jump, since, counts);
+  probation_ = kRoundsOnProbation;
+}
+
+void OwnClock::admit_covered_freeze(Duration jump, const Since& since, AgentCounts& counts) {
   for (const Scope scope : kScopes) {
     Window& window = windows_[scope];
     if (const auto& from = since[scope])
       window.confirmed = std::min(window.confirmed.value_or(*from), *from - kReadMargin);
     if (!jumped_ && (window.confirmed || window.had_span)) window.admit_jump(jump);
   }
-  probation_ = kRoundsOnProbation;
   if (!std::exchange(jumped_, true)) ++counts.jumps;
 }
 

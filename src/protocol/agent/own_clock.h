@@ -41,6 +41,9 @@ class OwnClock {
   void change_oscillator() { synced_ = LocalTime{-kLargestTicks}; }
   // Opens a doubtful window. It begins at the last test, or at `since` if that is earlier.
   void admit_jump(Duration jump, const Since& since, AgentCounts& counts);
+  // The same for a freeze that a step of the wall clock has covered. The span has been right since
+  // that step, so there is no probation, in which any wider answer would replace it.
+  void admit_covered_freeze(Duration jump, const Since& since, AgentCounts& counts);
   // Programs may have read this, so the open window ends no sooner.
   void doubt_up_to(Scope scope, ClusterTime read) {
     windows_[scope].least_until = std::max(windows_[scope].least_until, read);

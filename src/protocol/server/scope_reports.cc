@@ -112,8 +112,8 @@ std::vector<ProbeReply> ScopeReports::by_birth(const BirthTie& birth) const {
   const Span instant{birth.at, birth.at};
   ScopeSpans then;
   then.cluster() = {kClusterScope, birth.era, instant};
-  then[key_.scope] = {key_.id, birth.era, instant.padded(birth.half_width)};
-  return with_estimates(birth.era, [&](const ScopeSpans& now, LocalTime at) {
+  then[key_.scope] = {key_.id, birth.first_era(), instant.padded(birth.half_width)};
+  return with_estimates(birth.first_era(), [&](const ScopeSpans& now, LocalTime at) {
     const auto span = carried_by_wider(then, now, key_.scope);
     return span ? std::vector<Estimate>{{at, *span, birth.at}} : std::vector<Estimate>{};
   });
