@@ -156,7 +156,8 @@ TEST_F(Responding, AsksNoMoreHostsOfAnotherSiteThanItWillCount) {
 
 TEST_F(Responding, PassesUpEveryStepOfAHostAndOnlyASampleOfOtherRequests) {
   const auto passed = [&](WallClock wall_clock) {
-    const auto handback = respond(seal_request({.wall_clock = wall_clock}, host_keys())).handback;
+    const auto handback =
+        respond(seal_request({.host = 1, .wall_clock = wall_clock}, host_keys())).handback;
     return handback && !handback->wanted && handback->wall_clock == wall_clock;
   };
   EXPECT_FALSE(passed(WallClock::unsaid));
@@ -164,6 +165,11 @@ TEST_F(Responding, PassesUpEveryStepOfAHostAndOnlyASampleOfOtherRequests) {
   EXPECT_FALSE(passed(WallClock::steady));
   EXPECT_TRUE(passed(WallClock::stepped));
   EXPECT_TRUE(passed(WallClock::stepped));
+}
+
+TEST_F(Responding, PassesUpASampleOfRemoteReads) {
+  EXPECT_TRUE(respond(seal_request({}, host_keys())).handback);
+  EXPECT_FALSE(respond(seal_request({}, host_keys())).handback);
 }
 
 TEST_F(Responding, ListsAddressesAndFloorsAsTheHostNeedsThem) {
