@@ -8,7 +8,7 @@ The manual admits each of these. A model went through them again for 0.4.0, by r
 | The same, for 5 s after the agent is killed | It is dead. | It has yet to be scheduled. ClockBound's clients fix that grace themselves. |
 | A packet's stamp between two opposite slews | The wall clock ran slow and then fast between two samples, and the packet came at the turn. | It ran evenly, and the packet came earlier. The samples and the stamp are the same, and the kernel counts no changes of rate. |
 | UTC on a host that is cut off | The references were wrong when it last heard them agree, and have since been mended. | They were right. It has had the same packets. |
-| A copy of PostgreSQL's files that is started without a promotion | It is a copy, and the original has gone on. | The original crashed, and is starting again. The files are the same. |
+| A snapshot of PostgreSQL's disk that is started without a promotion ([other copies show](copies-of-a-database.md)) | It is a copy, and the original has gone on. | The original crashed, and is starting again. The files are the same. |
 | Commits that an asynchronous standby missed | The old primary showed more. | It had stopped. So the promoted server refuses that time. |
 | A session that is closed during early release's wait | It was told to end. | The server crashed. The client gets no "ready" in either, and must treat both alike. |
 

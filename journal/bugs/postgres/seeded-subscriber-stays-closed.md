@@ -4,7 +4,10 @@ Found by a tester of the fixes to subscribers and dumps, a model. After its take
 
 **Cause.** The dump brought a gap of its own, for the commits that it lacked. The call reopens only the takeover's.
 
-**Open.** The call could delete every gap inside the takeover's, or each that was still open then. But the publisher's own gaps look the same, open ones
+**Left open in 0.5.0.** The call could delete every gap inside the takeover's, or each that was still open then. But the publisher's own gaps look the same, open ones
 too, and reopening those would give wrong answers. Telling them apart needs a new `cause`, which databases of version 2 refuse.
 
-**Test.** The case `seeded_subscriber_stays_closed`, which is expected to fail.
+**Test.** The case `seeded_subscriber_stays_closed`.
+
+**Fix, in version 4.** The manifest tells which gap is the dump's own. Subscribing to the stamps before the first use deletes it, since the takeover's
+gap will cover it. A database that has subscribed twice still keeps the first takeover's gap.

@@ -1,0 +1,13 @@
+# A restore computed a generated column anew
+
+Found by the tester of ledgers, a model. One time gave (1000, 10), and (1000, 20) from the dump.
+
+**Cause.** A dump leaves such values out, and their function had been replaced.
+
+**Fix.** Replacing it is refused while the ledger has rows. PostgreSQL doesn't know what a function with a quoted body calls, so the manifest also has
+a checksum of generated columns, and a restore that differs refuses the past. It leaves out users' types, whose bytes hold ids. Refusing all such
+columns would have stopped existing dumps from restoring.
+
+**Cost.** A new formula needs a new column, or a discard.
+
+**Test.** The case `restore_recomputes_generated_column`.
