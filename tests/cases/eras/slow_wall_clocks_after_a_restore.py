@@ -1,13 +1,10 @@
-"""Right: a new era begins above all earlier reads (C4, B1). This is known issue K23: the assumption
-on wall clocks excuses it, but 0.4.0 is right in this scene (argument `last-release`).
+"""Right: a new era begins above all earlier reads (C4, B1).
 Trigger: all machines lose power, and the servers are restored from yesterday's backup. Their wall
 clocks come back 10 s slow. The operator runs `recover --no-host-survived`. The day passes by
 advancing all clocks alike. In the control the wall clocks are right."""
-import os
 import signal
 import sys
 import time
-from pathlib import Path
 
 from world import World, disorder, until, verdict
 
@@ -20,8 +17,6 @@ with World() as w:
             w.host(h, "east")
         until(lambda: w.status().get("steerer"), 20, "no steerer")
 
-    if "last-release" in sys.argv:
-        w.bin = Path(os.environ["LAST_RELEASE"], "build/bin")
     w.software_clocks()
     w.init(dict.fromkeys(S, "east"))
     power_on()
