@@ -67,5 +67,17 @@ TEST(UnsavedChange, GivesWayToALostOneWhoseDiskComesBack) {
   for (Index n = 0; n < 3; ++n) EXPECT_EQ(world.quorum(n).roster()->settings, polling(222ms));
 }
 
+TEST(DeposedSteerer, DoesNotDenyAChangeThatItsSuccessorMade) {
+  Story world({.members = 3});
+  world.pause(0);
+  world.isolate({0});
+  world.takeover_time();
+  const Index next = world.leader();
+  const auto asks = asks_for(world, next, polling(123ms), world.quorum(next).roster()->version);
+  ASSERT_THAT(std::get<Outcome>(call(world, next, asks)), kDone);
+  world.resume(0);
+  EXPECT_THAT(std::get<Outcome>(call(world, 0, asks, 200ms)), kPending);
+}
+
 }  // namespace
 }  // namespace sc::test

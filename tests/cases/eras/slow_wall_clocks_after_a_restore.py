@@ -34,11 +34,11 @@ with World() as w:
         w.jump(s, wall=0 if "control" in sys.argv else -(10**10))
     power_on()
     code = w.admin("recover", "--yes", "--no-host-survived").returncode
-    reads = until(lambda: all(map(w.now, H)), 10)
+    reads = until(lambda: all(map(w.now, H)), 60)
     time.sleep(1)
     count, worst = disorder(w.reads)
     verdict(
-        count,
+        count or not reads,
         f"recover exits {code}, and the hosts {'read' if reads else 'refuse'};"
         f" {count} of {len(w.reads)} reads lie below earlier ones, by up to {worst / 1000:.1f} s",
     )

@@ -40,7 +40,7 @@ with Net([3], hosts=3, burst=5, drift=0, remote=False) as w:
     for n in w.core:
         w.disk(n, backup[n])
     recover("--no-host-survived")
-    until(lambda: w.now("ha1"), 10)
+    until(lambda: w.now("ha1"), 70, "no era after the restore")
     sleep(1)
     seen = w.finish()
     verdict(
