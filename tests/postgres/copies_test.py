@@ -67,6 +67,14 @@ class Copies(LedgerCase):
                 for db in copy, second:
                     self.assert_refuses(db, self.at_ns)
 
+    def test_a_login_with_the_manual_s_grants_restores_all_of_it(self) -> None:
+        copy = self.restore("""CREATE EXTENSION spanclock; CREATE USER loader;
+                               GRANT CREATE ON SCHEMA public TO loader;
+                               GRANT INSERT ON ALL TABLES IN SCHEMA spanclock TO loader;
+                               GRANT UPDATE ON spanclock.txn_numbers TO loader""")
+        self.psql(copy.info.dbname, "\\connect - loader\n" + self.dump("-O", "--no-comments"))
+        self.assert_whole(copy)
+
     def test_a_parallel_restore_keeps_publications_and_may_read_the_clock(self) -> None:
         self.db.execute("""CREATE PUBLICATION listed FOR TABLE entries, spanclock.commits;
             CREATE PUBLICATION by_schema FOR TABLES IN SCHEMA spanclock;

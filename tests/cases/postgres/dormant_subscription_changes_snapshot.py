@@ -4,14 +4,12 @@ Trigger: the subscription has lost its list of tables, and the database is read 
 refreshed. It was restored from a dump, or went through pg_upgrade at version 1 or 2, and may have
 been updated since. In the control the refresh comes first."""
 
-import shutil
 import signal
 import subprocess
 import sys
-from pathlib import Path
 
 import psycopg
-from pg import Server, databases, one, present, snapshot, where
+from pg import Server, databases, one, present, snapshot, upgrade, where
 from world import until, verdict
 
 control = sys.argv[1:] == ["control"]
@@ -83,16 +81,7 @@ with databases() as (world, server):
     until(lambda: not one(publisher, ACTIVE), 20, "a slot stays in use")
     for name in SUBSCRIBERS:
         publisher.execute("SELECT pg_replication_slot_advance(%s, %s)", [name, sent])
-    programs = Path(new.program).parent
-    for program in where("bindir").iterdir():
-        if not (programs / program.name).exists():
-            shutil.copy(program, programs)
-    subprocess.run(
-        [programs / "pg_upgrade", "-N", "-b", programs, "-d", old.data, "-D", new.data],
-        check=True,
-        **{**new.user, "cwd": new.data.parent},
-    )
-    new.start()
+    upgrade(old, new)
     for name, text in dumps.items():
         new.connect().execute(f"DROP DATABASE {name}")
         new.connect().execute(f"CREATE DATABASE {name}")

@@ -3,14 +3,10 @@
 Trigger: it goes through pg_upgrade, which keeps a subscription but not its list of tables, and is
 read before that is refreshed. In the control the refresh comes first."""
 
-import shutil
-import signal
-import subprocess
 import sys
-from pathlib import Path
 
 import psycopg
-from pg import databases, one, present, snapshot, where
+from pg import databases, one, present, snapshot, upgrade
 from world import until, verdict
 
 control = sys.argv[1:] == ["control"]
@@ -32,19 +28,7 @@ with databases() as (world, server):
     db.execute(f"CREATE SUBSCRIPTION books CONNECTION '{source.dsn}' PUBLICATION books")
     publisher.execute("INSERT INTO entries VALUES (10)")
     until(lambda: one(db, ROWS) == 1, 30, "no row")
-    for stopping in old, new:
-        stopping.process.send_signal(signal.SIGINT)
-        stopping.process.wait()
-    programs = Path(new.program).parent
-    for program in where("bindir").iterdir():
-        if not (programs / program.name).exists():
-            shutil.copy(program, programs)
-    subprocess.run(
-        [programs / "pg_upgrade", "-N", "-b", programs, "-d", old.data, "-D", new.data],
-        check=True,
-        **{**new.user, "cwd": new.data.parent},
-    )
-    new.start()
+    upgrade(old, new)
     db = new.connect()
     present(db)
     publisher.execute("INSERT INTO entries VALUES (20)")
