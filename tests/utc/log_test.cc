@@ -165,6 +165,17 @@ TEST_F(UtcLog, ASitesOffsetTakesTwoServers) {
   EXPECT_THAT(offset_us(kNoon + 5s, {"--scope", "east"}), between(-100, 250));
 }
 
+// They may hold the word of references that were dismissed when their servers stopped.
+TEST_F(UtcLog, LogsThatHaveEndedHaveNoVoteOnASitesOffset) {
+  write(kNoon, 10s, 20ms, 1, "s1");
+  write(kNoon, 10s, 20ms + 1us, 1, "s2");
+  write(kNoon, 30s, 0s, 1, "s3");
+  EXPECT_THAT(utc({"convert", ns(kNoon + 20s), "--scope", "east"}).err,
+              HasSubstr("two of its servers"));
+  write(kNoon, 30s, 1us, 1, "s4");
+  EXPECT_THAT(offset_us(kNoon + 20s, {"--scope", "east"}), between(-100, 101));
+}
+
 TEST_F(UtcLog, ACopyOfALogIsNoSecondServer) {
   const Words convert{"convert", ns(kNoon + 15s), "--scope", "east"};
   write(kNoon, 10s);

@@ -188,8 +188,7 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
   }
   // The last entry of a log that has ended may be from references that were since dismissed.
   const Duration closest = std::min({found.before, found.after, kReach});
-  const Duration reach =
-      logs.first.scope == Scope::cluster ? std::min(closest + kGap, kReach) : kReach;
+  const Duration reach = std::min(closest + kGap, kReach);
   std::vector<UtcOffset> by_server;
   for (const auto& [server, series] : logs.second) {
     if (is_a_copy(server, entries_around(series), logs)) continue;
