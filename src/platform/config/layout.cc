@@ -92,7 +92,7 @@ Result<> write_admin(const Layout& layout, const ServerKeys& keys,
 
 // Every file is judged before any is written.
 Result<> spread_keys(const Layout& layout, const ServerKeys& before, const ServerKeys& keys,
-                     const std::vector<Path>& left_out) {
+                     const std::function<std::vector<Path>()>& ask) {
   const auto check_replaceable = [&](const Path& file, ClusterId cluster,
                                      const KeyRing& ring) -> Result<> {
     if (cluster == keys.cluster && !takes_back(KeyStage::of(ring), before, keys)) return {};
@@ -105,7 +105,6 @@ Result<> spread_keys(const Layout& layout, const ServerKeys& before, const Serve
   if (const auto old = load_admin_keys(layout.admin_keys()))
     TRY(check_replaceable(layout.admin_keys(), old->cluster, old->ring));
   auto servers = files_below(layout.folder() / "servers", "server.keys");
-  for (const Path& file : left_out) std::erase(servers, file);
   for (const Path& file : servers) {
     if (const auto old = load_server_keys(file))
       TRY(check_replaceable(file, old->cluster, old->server));
@@ -116,6 +115,7 @@ Result<> spread_keys(const Layout& layout, const ServerKeys& before, const Serve
     TRY(check_replaceable(file, old.cluster, old.ring));
     host_ids[file] = old.id;
   }
+  for (const Path& file : ask ? ask() : std::vector<Path>{}) std::erase(servers, file);
   // First, so that a second try goes on with the same new secrets.
   TRY(write_keys(layout.cluster_keys(), keys));
   TRY(write_keys(layout.admin_keys(), admin_keys_of(keys)));
@@ -231,7 +231,7 @@ Result<> rotate_keys(const Layout& layout, RotationStep step,
   const Fd only_writer = TRY(lock(layout));
   const ServerKeys before = TRY(load_server_keys(layout.cluster_keys()));
   const ServerKeys after = TRY(rotated(before, step));
-  return spread_keys(layout, before, after, ask ? ask() : std::vector<Path>{});
+  return spread_keys(layout, before, after, ask);
 }
 
 Result<bool> renew_server_keys(const Layout& layout, const std::string& name) {

@@ -76,8 +76,8 @@ Result<> lay_out_site(const Layout& layout, const std::string& site,
 std::vector<Path> keys_of_outsiders(const Layout& layout, const std::vector<Member>& members);
 
 // Takes one step of a rotation in the folder's key files. Safe to run again if cut short.
-// `ask` is called first, while no other command can change the keys, and may throw. It gives the
-// servers' files that are to keep their old keys.
+// `ask` is called just before the first write, while no other command can change the keys, and may
+// throw. It gives the servers' files that are to keep their old keys.
 Result<> rotate_keys(const Layout& layout, RotationStep step,
                      const std::function<std::vector<Path>()>& ask = {});
 

@@ -97,7 +97,6 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
             for k in ("requests", "replies")
         ]
 
-    # Hosts of idle servers send longer requests, with room for a follow-up. A storm ends that.
     calm()
     copy_a_request(352, 464)
     sent(storm(1, 400_000))
