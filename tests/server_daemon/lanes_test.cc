@@ -98,8 +98,8 @@ TEST_P(Lanes, TheKernelSortsByClusterAndSource) {
 }
 
 TEST_P(Lanes, OverflowingQueuesCostAMemberNothing) {
-  UdpSocket member = UdpSocket::open(source).value();
-  UdpSocket stranger = UdpSocket::open(source).value();
+  const UdpSocket member = UdpSocket::open(source).value();
+  const UdpSocket stranger = UdpSocket::open(source).value();
   ASSERT_TRUE(sort_into_lanes(lanes, kCluster, {member.local()}));
   for (int n = 0; n < 5000; ++n) stranger.send(port, packet_of(kCluster + n % 2));
   member.send(port, packet_of(kCluster));
