@@ -11,3 +11,4 @@ so an integer was read as a length.
 **Cost.** None known.
 
 **Tests.** The cases `second_try_at_attach_crashes_server`, `make_ledger_after_rolled_back_migration_crashes_server`.
+A test in `ddl_test.py` has the rewrite, which crashed 0.5.0 too.
