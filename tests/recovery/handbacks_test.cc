@@ -259,7 +259,29 @@ TEST_F(HandingBack, OneKeyCannotCrowdOutOrOutweighOthersWithForgedAddresses) {
     honest.key = 2 + ip % 2;
     add(honest);
   }
-  EXPECT_TRUE(truth_wins());
+  EXPECT_FALSE(take());
+}
+
+// Whichever group is the wrong one, the server sees the same.
+TEST_F(HandingBack, NeitherMostKeysNorMostAddressesSetTheTimeAlone) {
+  for (const SiteId site_of_many : {kSite, SiteId{2}}) {
+    for (const Duration error_of_many : {0ms, 200ms}) {
+      handbacks = {};
+      hosts_site = site_of_many;
+      add_hosts(40, error_of_many);
+      for (uint32_t ip = 1; ip <= 16; ++ip) {
+        Handback few = from_host(ip, error_of_many - 200ms);
+        few.key = 2 + ip % 2;
+        add(few);
+      }
+      const auto agreed = take();
+      ASSERT_TRUE(agreed);
+      const Span span = agreed->estimates.cluster()->span;
+      EXPECT_LT(span.earliest, kTrue + 1s);
+      EXPECT_GT(span.latest, kTrue + 1s);
+      EXPECT_LT(span.half_width(), 102ms);
+    }
+  }
 }
 
 // Hosts of site 1 ask their own servers at once, and those of sites 2 and 3 come later.
@@ -313,7 +335,7 @@ TEST_F(HandingBackAcrossSites, AServerThatHasASpanWaitsForNoOtherSite) {
 TEST_F(HandingBackAcrossSites, OneKeyCannotCrowdOutOthersWithForgedSites) {
   for (SiteId site = 1; site <= 100; ++site) add_site(site, 60, 500ms);
   for (const uint64_t key : {2, 3}) add_site(2, 8, 0ns, key);
-  EXPECT_TRUE(truth_wins(kEra, 1500ms));
+  EXPECT_FALSE(take(1500ms));
 }
 
 TEST_F(HandingBack, EightWrongHostsThatAskFirstDoNotOutvoteNine) {
