@@ -59,6 +59,15 @@ TEST(Stopping, AServerThatIsNotReadyIsNeededForItsSeatWhileAnotherIsSilent) {
   EXPECT_EQ(judge_stopping(view, "e2").verdict, of_no_use);
 }
 
+TEST(Stopping, ServersThatAreNotReadyGiveUpTheirSeatsInTurn) {
+  ClusterView view = all_ready();
+  for (auto& [id, status] : view.statuses) status.wait.emplace();
+  view.statuses.erase(id_of("w1"));
+  EXPECT_EQ(judge_stopping(view, "e2").verdict, of_no_use);
+  EXPECT_TRUE(judge_stopping(view, "e2").takes_turns());
+  EXPECT_FALSE(judge_stopping(view, "w1").takes_turns());
+}
+
 TEST(Stopping, NeitherOfTwoCanBeSparedButALoneServerHasNothingToWaitFor) {
   ClusterView view = all_ready();
   view.roster.members.resize(2);

@@ -83,6 +83,45 @@ Duration since_turn_began(const Roster& roster, const std::string& name, Cluster
   return (now - ClusterTime{} - kSecondsPerTurn * place * 1s) % round_of(roster);
 }
 
+struct Lasting {
+  using Time = std::chrono::steady_clock::time_point;
+
+  Duration needed;
+  Time until = Time::max();
+
+  // Whether the condition has held at every look for as long as is needed.
+  bool see(bool holds, Time now) {
+    until = holds ? std::min(until, now + needed) : Time::max();
+    return now > until;
+  }
+};
+
+// A change of members moves all turns at once, so the next may begin just as another has been used.
+class SettledTurns {
+ public:
+  // Whether looks have shown these same members for a whole turn.
+  bool see(const Roster& roster, std::chrono::steady_clock::time_point now) {
+    if (auto names = mapped(roster.members, &Member::name); names != names_) {
+      names_ = std::move(names);
+      since_ = now;
+    }
+    return names_.size() == 1 || now - since_ >= kSecondsPerTurn * 1s;
+  }
+
+ private:
+  std::vector<std::string> names_;
+  std::chrono::steady_clock::time_point since_;
+};
+
+// This machine's wall clock stands in where no server has the time.
+ClusterTime time_for_turns(const ClusterView& view, const std::string& name, ClusterTime wall) {
+  if (view.serves(id_of(name))) return view.status_of(id_of(name))->span->latest;
+  for (const auto& [server, status] : view.statuses) {
+    if (view.serves(server)) return status.span->latest;
+  }
+  return wall;
+}
+
 // An outage of DNS doesn't show that the cluster is gone.
 Spare judge_unseen(const Path& config) {
   const auto loaded = load_admin_config(config);
@@ -148,7 +187,7 @@ Spare judge_stopping(const ClusterView& view, const std::string& name) {
     return {Spare::Verdict::needed, "every link between the other servers"};
   if (other == members.end()) return {ready ? Spare::Verdict::in_turn : Spare::Verdict::yes};
   const bool needed = ready || seat_is_needed(view, *self);
-  return {needed ? Spare::Verdict::needed : Spare::Verdict::of_no_use, other->name};
+  return {needed ? Spare::Verdict::needed : Spare::Verdict::of_no_use, other->name, seated};
 }
 
 bool has_turn(const Roster& roster, const std::string& name, ClusterTime now) {
@@ -165,36 +204,35 @@ Duration pause_for_turn(const Roster& roster, const std::string& name, ClusterTi
 void run_member_wait_to_stop(const MemberOptions& options) {
   using std::chrono::steady_clock;
   // Counted from the end of a look, since one that waits for DNS may itself outlast the limit.
-  constexpr auto kNever = steady_clock::time_point::max();
-  auto go_at = kNever;
-  auto give_up_at = kNever;
-  auto give_up_on_all_at = kNever;
+  Lasting down{kDownForCertainAfter};
+  Lasting of_no_use{kGiveUpOnItAfter};
+  Lasting all_stopping{kGiveUpOnAllAfter};
   std::string told;
   std::set<std::string> members_ever;
+  SettledTurns turns;
   reject_bad_input(options);
   while (true) {
     const auto began = steady_clock::now();
     const bool none_stays = nobody_stays(options);
+    const ClusterTime wall{std::chrono::system_clock::now().time_since_epoch()};
     const auto view = look(options.config, members_ever);
     const Spare spare = view ? judge_stopping(*view, options.name) : judge_unseen(options.config);
     const auto now = steady_clock::now();
-    const bool down = spare.verdict == Spare::Verdict::yes;
-    go_at = down ? std::min(go_at, now + kDownForCertainAfter) : kNever;
-    const auto time = spare.verdict == Spare::Verdict::in_turn
-                          ? std::optional(view->status_of(id_of(options.name))->span->latest)
-                          : std::nullopt;
-    if (now > go_at || (time && has_turn(view->roster, options.name, *time))) {
+    const bool settled = view && turns.see(view->roster, now);
+    const auto time = spare.takes_turns() ? std::optional(time_for_turns(*view, options.name, wall))
+                                          : std::nullopt;
+    const bool its_turn = settled && time && has_turn(view->roster, options.name, *time);
+    if (down.see(spare.verdict == Spare::Verdict::yes, now) ||
+        (its_turn && spare.verdict == Spare::Verdict::in_turn)) {
       let_stop(options.name, members_ever, view->roster);
       return;
     }
-    const bool of_use = spare.verdict != Spare::Verdict::of_no_use;
-    give_up_at = of_use ? kNever : std::min(give_up_at, now + kGiveUpOnItAfter);
-    if (now > give_up_at) {
+    if (of_no_use.see(spare.verdict == Spare::Verdict::of_no_use, now) &&
+        (its_turn || !spare.takes_turns())) {
       stop(ExitCode::unavailable, "{} is not ready or not found, so there is nothing to wait for",
            options.name);
     }
-    give_up_on_all_at = none_stays ? std::min(give_up_on_all_at, now + kGiveUpOnAllAfter) : kNever;
-    if (now > give_up_on_all_at)
+    if (all_stopping.see(none_stays, now))
       stop(ExitCode::unavailable, "all servers are stopping, so there is nothing to wait for");
     if (spare.verdict == Spare::Verdict::needed && spare.lacking != told) {
       note(fmt::format("Waiting for {} to be ready.", told = spare.lacking));

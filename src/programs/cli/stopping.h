@@ -17,6 +17,12 @@ struct Spare {
   };
   Verdict verdict = Verdict::yes;
   std::string lacking;
+  bool seated = false;
+
+  // Whether the verdict counts on other servers that may have been given the same one.
+  bool takes_turns() const {
+    return verdict == Verdict::in_turn || (verdict == Verdict::of_no_use && seated);
+  }
 };
 
 Spare judge_stopping(const ClusterView& view, const std::string& name);
