@@ -178,6 +178,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A host's clocks jumped in {{ $labels.host_site }}; `spanclock hosts` names it."
+      # Other servers relay frames around a cut link, but not the count of hosts. A lost site has its own alert.
+      - alert: SpanclockHostsUnknown
+        expr: >
+          max by (cluster_id, host_site)
+          (max_over_time(spanclock_server_hosts_unknown[30s]) or spanclock_server_hosts_unknown) == 1
+          unless max by (cluster_id, host_site) (spanclock_server_site_steered) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The steerer hears no server that the hosts in {{ $labels.host_site }} use, so they go unwatched."
       - alert: SpanclockHostTableFull
         expr: max by (cluster_id) (spanclock_server_hosts_table_full) == 1
         labels: {severity: warning}

@@ -471,3 +471,20 @@ tests:
           - {labels: '{alertname="SpanclockUtcFarOff"}', value: 1}
           - {labels: '{alertname="SpanclockUtcReferenceFaulty"}', value: 1}
           - {labels: '{alertname="SpanclockUtcLogHasGaps"}', value: 1}
+  - name: A site's hosts go unwatched, though frames reach it
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_hosts_unknown{cluster_id="c", server="s1", host_site="west"}'
+        values: 0x4 1x15
+      - series: 'spanclock_server_site_steered{cluster_id="c", server="s1", host_site="west"}'
+        values: 1x9 0x10
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 8m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostsUnknown"}', value: 1}
+      - eval_time: 13m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockSiteLost"}', value: 1}

@@ -251,6 +251,27 @@ TEST_F(Table, SpreadsLeaveOutSilentHostsAndKeepTheLargestSites) {
             (Spread{id_of("a"), 200, {1000, 1800, 1980, 2000}}));
 }
 
+TEST_F(Table, SpreadsOfAllSitesComeInPages) {
+  for (SiteId site = 1; site <= kMostSpreads + 1; ++site) {
+    Sighting host = sighting(std::to_string(site), keys);
+    host.site = site;
+    table.add(host, 0s);
+  }
+  table.measure(0s);
+  EXPECT_EQ(ask<Spreads>(AskSpreads{0}).sites.back().site, kMostSpreads);
+  const auto rest = ask<Spreads>(AskSpreads{kMostSpreads + 1});
+  ASSERT_EQ(rest.sites.size(), 1);
+  EXPECT_EQ(rest.sites[0].site, kMostSpreads + 1);
+}
+
+TEST_F(Table, SpreadsLeaveOutAHostWhoseCardIsOverdue) {
+  table.add(sighting("moved", keys, 7ms), 0s);
+  table.measure(kCardPeriod);
+  EXPECT_EQ(ask<Spreads>(AskSpreads{}).sites.size(), 1);
+  table.measure(10s);
+  EXPECT_TRUE(ask<Spreads>(AskSpreads{}).sites.empty());
+}
+
 TEST_F(Table, AnswersOnlyAnAdministratorWhoAsksThisServer) {
   const auto answers = [&](const Key& key, ServerId server) {
     const Bytes body = encode(FleetRequest{7, server, AskSpreads{}});

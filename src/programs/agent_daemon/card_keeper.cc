@@ -53,7 +53,6 @@ const HostCard* CardKeeper::update(const AgentReport& report, const Published& p
   set(card_.wide, std::ranges::any_of(kScopes, [&](Scope scope) {
         return report.width[scope].total() >= report.expected_in(scope);
       }));
-  set(card_.expected, report.expected ? std::ranges::max(report.expected->all) : 0ns);
   set(card_.doubtful, doubtful);
   set(card_.bad_oscillator, report.oscillator.out_of_bound);
   return changed ? &card_ : nullptr;

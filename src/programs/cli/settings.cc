@@ -109,7 +109,10 @@ void check_withdrawals(const std::vector<std::string>& withdrawn, const Roster& 
 }  // namespace
 
 void run_settings_show(const AdminOptions& options) {
-  show(Session(options).achieve(Look{Survey::Extent::steerer}).roster.settings, options.json);
+  const ClusterView view = Session(options).achieve(Look{Survey::Extent::steerer});
+  if (view.steerer() == nullptr)
+    warn("no steerer is in office, so these settings may be out of date");
+  show(view.roster.settings, options.json);
 }
 
 void run_settings_set(const SettingsOptions& options) {

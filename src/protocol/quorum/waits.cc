@@ -1,5 +1,7 @@
 #include "protocol/quorum/waits.h"
 
+#include "common/base/vectors.h"
+
 namespace sc::quorum {
 namespace {
 
@@ -66,9 +68,9 @@ Wait without_steerer(const Turnout& turnout, const Context& context) {
             context.listens_until - context.now};
   }
   if (turnout.silent.empty()) return {"the servers are electing a steerer", "wait"};
-  const std::string remedy =
-      fmt::format("start or reconnect {}; if they are down and will stay so, {}",
-                  list(turnout.silent, membership), kRunDownFor);
+  const std::string remedy = fmt::format(
+      "start or reconnect {}; if they are down and will stay so, {}",
+      list(turnout.silent, membership), way_on_without(turnout.silent, *context.store.roster()));
   if (turnout.answering < majority_of(members)) {
     return {fmt::format("only {} of {} servers answer, and a majority is {}", turnout.answering,
                         members, majority_of(members)),
@@ -81,6 +83,13 @@ Wait without_steerer(const Turnout& turnout, const Context& context) {
 }
 
 }  // namespace
+
+std::string_view way_on_without(const std::vector<ServerId>& lost, Roster roster) {
+  std::erase_if(roster.members, [&](const Member& member) { return has(lost, member.id()); });
+  if (roster.any_site_gives_time()) return kRunDownFor;
+  return "run `spanclock recover`, which vouches for that; leave out --down-for DURATION, since no "
+         "site would be left to give time";
+}
 
 std::optional<Wait> reason_to_wait(const Context& context, const Election& election) {
   const Store& store = context.store;

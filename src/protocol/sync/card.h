@@ -43,7 +43,8 @@ struct HostCard {
   // In its widest scope. Absent if reads are refused.
   std::optional<Duration> half_width;
   ServerId missed = 0;  // one that doesn't answer it, if that leaves it none to spare
-  Duration expected{};  // the most of its scopes' expected half-widths; 0: kPromisedHalfWidth
+  // What `half_width` has grown to when the first of its scopes reaches its expected half-width.
+  Duration expected{};          // 0: kPromisedHalfWidth
   bool bad_oscillator = false;  // it is out of bound
 
   static constexpr size_t kLongestVersion = 15;

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "common/base/vectors.h"
+#include "protocol/quorum/waits.h"
 #include "protocol/quorum/word.h"
 #include "tools/admin/cuts.h"
 #include "tools/admin/expected.h"
@@ -162,7 +163,7 @@ Wait inferred_wait(const ClusterView& view) {
   return {fmt::format("only {} of {} servers answer, and a majority is {}", view.statuses.size(),
                       view.roster.members.size(), view.majority()),
           fmt::format("start or reconnect the others; if they are down and will stay so, {}",
-                      kRunDownFor)};
+                      quorum::way_on_without(mapped(view.silent(), &Member::id), view.roster))};
 }
 
 }  // namespace

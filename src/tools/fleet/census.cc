@@ -17,6 +17,8 @@ using Answer = FleetCaller::Answer;
 constexpr int kQueueBytes = 1 << 20;
 // A listing that outgrows one page is fetched in this many ranges of ids at once.
 constexpr uint64_t kRanges = 64;
+// Twice what the sites of a roster can fill. Hosts may claim any number of others.
+constexpr size_t kMostSpreadPages = 2 * (kMostSites + kMostHostSites) / kMostSpreads + 1;
 // One server's word is enough for these, however old. Servers differ on the first two during a
 // rotation or an upgrade, and only one that hears both of two hosts can see the last.
 constexpr Troubles kByAnyServer{Trouble::old_key, Trouble::old_version, Trouble::duplicate};
@@ -125,10 +127,24 @@ class CensusTaker {
         starting_.push_back(&target_->servers[server]);
       if (missing != 0) ask_who_is_missed(server, missing);
       if (full) census_.full.push_back(target_->servers[server].name);
-      for (const Spread& spread : sites) {
-        spreads_.try_emplace(spread.site, spread).first->second.widen_to(spread);
-      }
+      add_spreads(sites);
+      if (sites.size() == kMostSpreads) page_spreads(server, 0, kMostSpreadPages);
     });
+  }
+
+  void page_spreads(size_t server, SiteId first, size_t pages) {
+    caller_.ask(server, AskSpreads{first}, [=, this](Answer& answer, Time /*received*/) {
+      const auto& sites = std::get<Spreads>(answer).sites;
+      add_spreads(sites);
+      if (sites.size() < kMostSpreads || pages == 1) return;
+      const SiteId next = std::ranges::max(sites, {}, &Spread::site).site + 1;
+      if (next > first) page_spreads(server, next, pages - 1);
+    });
+  }
+
+  void add_spreads(const std::vector<Spread>& sites) {
+    for (const Spread& spread : sites)
+      spreads_.try_emplace(spread.site, spread).first->second.widen_to(spread);
   }
 
   void ask_who_is_missed(size_t server, uint64_t host) {

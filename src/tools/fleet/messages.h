@@ -131,7 +131,11 @@ struct Verdicts {
 
 // Answered with `Spreads`.
 struct AskSpreads {
-  void fields(auto& visit) { visit(later()); }
+  // For the sites with the lowest ids from this one on, and not those with the most hosts. Servers
+  // before 0.6.0 ignore it.
+  std::optional<SiteId> first;
+
+  void fields(auto& visit) { visit(later(first)); }
 };
 
 // The half-widths of those hosts of one site that hold a span, and that a server has lately heard.
@@ -173,7 +177,7 @@ struct FleetRates {
 };
 
 struct Spreads {
-  std::vector<Spread> sites;  // those with the most hosts
+  std::vector<Spread> sites;  // with kMostSpreads, there may be more
   bool full = false;          // the server has lately turned hosts away, for want of room
   // For how long every host that asked the server has been sure to be listed. It is negative just
   // after a restart.

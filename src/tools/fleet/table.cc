@@ -24,9 +24,10 @@ Duration widest_by_now(const Sighting& last, Duration age) {
          std::chrono::ceil<Duration>(std::max(age, 0ns) * (last.drift_ppm / 1e6));
 }
 
-bool silent(const HostCard& card, Duration age) {
-  return age > std::max<Duration>(kSilentAfter, card.poll_ms * 3ms + kCardPeriod);
-}
+// The host has died or gone to other servers, so the card no longer tells its width.
+bool overdue(const HostCard& card, Duration age) { return age > card.poll_ms * 3ms + kCardPeriod; }
+
+bool silent(const HostCard& card, Duration age) { return age > kSilentAfter && overdue(card, age); }
 
 Spread spread_of(SiteId site, std::vector<uint32_t>& widths) {
   Spread spread{site, static_cast<uint32_t>(widths.size())};
@@ -169,8 +170,17 @@ Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
   return verdicts;
 }
 
-Spreads HostTable::answer_to(const AskSpreads& /*ask*/, Duration now) const {
-  return {spreads_.sites, spreads_.full, now - listens_from_, spreads_.missing, spreads_.rates};
+Spreads HostTable::answer_to(const AskSpreads& ask, Duration now) const {
+  const auto first =
+      std::ranges::lower_bound(spreads_.sites, ask.first.value_or(0), {}, &Spread::site);
+  std::vector<Spread> sites(std::min<size_t>(spreads_.sites.end() - first, kMostSpreads));
+  if (ask.first) {
+    std::copy_n(first, sites.size(), sites.begin());
+  } else {
+    std::ranges::partial_sort_copy(spreads_.sites, sites, std::greater{}, &Spread::hosts,
+                                   &Spread::hosts);
+  }
+  return {sites, spreads_.full, now - listens_from_, spreads_.missing, spreads_.rates};
 }
 
 std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
@@ -195,7 +205,7 @@ void HostTable::measure(Duration now) {
       missing = id;
     if (silent(last.card, now - entry.heard)) continue;
     add_rate(last.rate, rates);
-    if (!last.half_width) continue;
+    if (!last.half_width || overdue(last.card, now - entry.heard)) continue;
     const Duration width = std::clamp<Duration>(*last.half_width, 0s, 1h);
     widths[last.site].push_back(std::chrono::ceil<std::chrono::microseconds>(width).count());
   }
@@ -203,8 +213,6 @@ void HostTable::measure(Duration now) {
               .missing = missing,
               .rates = rates};
   for (auto& [site, all] : widths) spreads_.sites.push_back(spread_of(site, all));
-  std::ranges::stable_sort(spreads_.sites, std::greater{}, &Spread::hosts);
-  spreads_.sites.resize(std::min(spreads_.sites.size(), kMostSpreads));
 }
 
 }  // namespace sc

@@ -65,7 +65,7 @@ class HostTable {
   HostVerdict judge(const Entry& entry, Duration now) const;
   HostPage answer_to(const AskHosts& ask, Duration now);
   Verdicts answer_to(const AskVerdicts& ask, Duration now);
-  Spreads answer_to(const AskSpreads& /*ask*/, Duration now) const;
+  Spreads answer_to(const AskSpreads& ask, Duration now) const;
 
   ServerId self_;
   std::string version_;
@@ -77,7 +77,7 @@ class HostTable {
   std::vector<uint64_t> ids_;
   size_t sorted_ids_ = 0;
   std::optional<Duration> turned_away_;
-  Spreads spreads_;
+  Spreads spreads_;  // with all sites, in the order of their ids
   Duration slowest_poll_{};
   Duration listens_from_{};
   uint64_t salt_ = 0;

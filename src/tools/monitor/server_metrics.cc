@@ -82,7 +82,7 @@ void add_widths(Exposition& out, const ServerSnapshot& snapshot) {
 
 // Every server gets the frames, so each can tell of a lost site without asking anyone.
 void add_sites(Exposition& out, const ServerStatus& status, const Roster& roster) {
-  if (status.steerer == 0 || status.pinned_sites.empty()) return;
+  if (status.steerer == 0 || status.anchors.empty()) return;
   out.begin_gauge("site_steered", "1 while steering frames give that site its time.");
   for (const std::string& site : sites_of(roster)) {
     if (roster.gives_time(id_of(site)))

@@ -1,7 +1,7 @@
 """Right: `recover` says which servers it has removed, since they must not start from their disks
 again, and what the cluster waits for next.
-Trigger: two of three servers are lost, and the operator gives the command that `status` names. No
-site is left to give time, so --down-for can't be used. `control` leaves that option out."""
+Trigger: two of three servers are lost, and the operator gives --down-for all the same. No
+site is left to give time, so it can't be used. `control` leaves that option out."""
 
 import sys
 from time import sleep
