@@ -151,6 +151,17 @@ TEST_F(Servers, ARetiredHostIsForgottenEverywhere) {
   EXPECT_THAT(listed(true), IsEmpty());
 }
 
+TEST_F(Servers, AServerThatMissedARetirementLearnsOfItFromTheOthers) {
+  hear(2, sighting("retired", keys), 1min);
+  hear(2, sighting("dead", keys), 1min);
+  CensusTarget others = target;
+  others.servers.resize(2);
+  must(forget_hosts(others, {id_of("retired")}));
+  EXPECT_THAT(listed(), ElementsAre("dead:silent"));
+  target.servers = {target.servers[2]};
+  EXPECT_THAT(listed(), ElementsAre("dead:silent"));
+}
+
 TEST_F(Servers, NamesAServerThatDoesNotAnswer) {
   hear(1, sighting("dead", keys), 1min);
   dead = 1;

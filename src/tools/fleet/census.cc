@@ -41,8 +41,6 @@ std::vector<std::string> unanswered(const FleetCaller& caller, const CensusTarge
   return names;
 }
 
-using TakeVerdict = std::function<void(uint64_t host, const HostVerdict&, Time received)>;
-
 std::vector<std::vector<uint64_t>> in_requests(std::span<const uint64_t> hosts) {
   std::vector<std::vector<uint64_t>> parts;
   while (!hosts.empty()) {
@@ -53,30 +51,20 @@ std::vector<std::vector<uint64_t>> in_requests(std::span<const uint64_t> hosts) 
   return parts;
 }
 
-void ask_verdicts(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts,
-                  const TakeVerdict& take) {
-  for (const auto& some : in_requests(hosts)) {
-    caller.ask(server, AskVerdicts{some}, [some, take](Answer& answer, Time received) {
-      const auto& verdicts = std::get<Verdicts>(answer).hosts;
-      for (size_t n = 0; n < std::min(some.size(), verdicts.size()); ++n) {
-        if (const auto& verdict = verdicts[n]) take(some[n], *verdict, received);
-      }
-    });
-  }
-}
-
 // The first answer brings a ticket. One that runs out on the way is replaced likewise.
 void ask_to_forget(FleetCaller& caller, size_t server, const AskVerdicts& ask) {
   caller.ask(server, ask, [&caller, server, ask](Answer& answer, Time /*received*/) {
     const uint64_t ticket = std::get<Verdicts>(answer).ticket;
     if (ticket != 0 && !ask.is_valid_at(ticket))
-      ask_to_forget(caller, server, {ask.hosts, true, ticket});
+      ask_to_forget(caller, server, {ask.hosts, true, ticket, ask.retire});
   });
 }
 
-void ask_to_forget(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts) {
+void ask_to_forget(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts,
+                   bool retire) {
   for (auto& some : in_requests(hosts))
-    ask_to_forget(caller, server, AskVerdicts{std::move(some), true, AskVerdicts::kTicketWanted});
+    ask_to_forget(caller, server,
+                  AskVerdicts{std::move(some), true, AskVerdicts::kTicketWanted, retire});
 }
 
 class CensusTaker {
@@ -103,6 +91,12 @@ class CensusTaker {
     std::bitset<kMostServers> silent_at;
     Duration silent_for = Duration::max();  // the least, among those
     Troubles anywhere;
+    Time retired = Time::min();
+
+    // Only servers that missed the operator's command still list it.
+    bool is_retired() const {
+      return record.verdict.troubles.has(Trouble::silent) && heard < retired;
+    }
 
     // Returns whether this is the freshest word.
     bool hear(size_t server, const HostVerdict& verdict, Time received) {
@@ -175,6 +169,21 @@ class CensusTaker {
     });
   }
 
+  void ask_verdicts(size_t server, const std::vector<uint64_t>& ids) {
+    caller_.ask(server, AskVerdicts{ids}, [=, this](Answer& answer, Time received) {
+      const Verdicts& verdicts = std::get<Verdicts>(answer);
+      for (size_t n = 0; n < std::min(ids.size(), verdicts.hosts.size()); ++n) {
+        if (const auto& verdict = verdicts.hosts[n])
+          hosts_.at(ids[n]).hear(server, *verdict, received);
+      }
+      for (const auto& [index, ago] : verdicts.retired) {
+        if (index >= ids.size()) continue;
+        Time& retired = hosts_.at(ids[index]).retired;
+        retired = std::max<Time>(retired, received - ago);
+      }
+    });
+  }
+
   // A server at which a host is well has not listed it.
   void cross_check_troubles() {
     std::vector<uint64_t> in_trouble;
@@ -182,10 +191,7 @@ class CensusTaker {
       if (host.record.verdict.troubles.any()) in_trouble.push_back(id);
     }
     for (size_t server = 0; server < target_->servers.size(); ++server) {
-      ask_verdicts(caller_, server, in_trouble,
-                   [this, server](uint64_t id, const HostVerdict& verdict, Time received) {
-                     hosts_.at(id).hear(server, verdict, received);
-                   });
+      for (const auto& some : in_requests(in_trouble)) ask_verdicts(server, some);
     }
     caller_.run();
   }
@@ -195,15 +201,17 @@ class CensusTaker {
   void forget_where_hosts_have_left() {
     std::vector<std::vector<uint64_t>> left(target_->servers.size());
     for (const auto& [id, host] : hosts_) {
-      if (host.record.verdict.troubles.has(Trouble::silent) ||
-          host.anywhere.has(Trouble::duplicate) || host.record.verdict.age > host.silent_for / 2)
-        continue;
+      const bool moved = !host.record.verdict.troubles.has(Trouble::silent) &&
+                         !host.anywhere.has(Trouble::duplicate) &&
+                         host.record.verdict.age <= host.silent_for / 2;
+      if (!moved && !host.is_retired()) continue;
       for (size_t server = 0; server < left.size(); ++server) {
-        if (host.silent_at[server] && server != host.freshest) left[server].push_back(id);
+        if (host.silent_at[server] && !(moved && server == host.freshest))
+          left[server].push_back(id);
       }
     }
     for (size_t server = 0; server < left.size(); ++server) {
-      ask_to_forget(caller_, server, left[server]);
+      ask_to_forget(caller_, server, left[server], /*retire=*/false);
     }
     caller_.run();
   }
@@ -216,6 +224,7 @@ class CensusTaker {
 
   Census finish() {
     for (auto& [id, host] : hosts_) {
+      if (host.is_retired()) continue;
       Troubles& troubles = host.record.verdict.troubles;
       troubles.take(host.anywhere, kByAnyServer);
       if (all_ || troubles.any()) census_.hosts.push_back(std::move(host.record));
@@ -266,7 +275,7 @@ Result<std::vector<std::string>> forget_hosts(const CensusTarget& target,
                                               const std::vector<uint64_t>& hosts) {
   FleetCaller caller = TRY(open_caller(target));
   for (size_t server = 0; server < target.servers.size(); ++server)
-    ask_to_forget(caller, server, hosts);
+    ask_to_forget(caller, server, hosts, /*retire=*/true);
   caller.run();
   return unanswered(caller, target);
 }

@@ -112,8 +112,9 @@ struct AskVerdicts {
   bool forget = false;  // drop those that are forgettable. The answer is from before that
   // From a recent answer of this server, to show that this is no replay.
   uint64_t ticket = 0;
+  bool retire = false;  // an operator has them forgotten, so remember that for servers that miss it
 
-  void fields(auto& visit) { visit(hosts, forget, later(ticket)); }
+  void fields(auto& visit) { visit(hosts, forget, later(ticket, retire)); }
   bool valid() const { return hosts.size() <= kMostAskedHostsOf040; }
   // Tickets count nanoseconds. In their life, no host can come back and fall silent again.
   bool is_valid_at(uint64_t newest_ticket) const {
@@ -123,10 +124,18 @@ struct AskVerdicts {
 };
 
 struct Verdicts {
+  struct Retired {
+    uint8_t index = 0;  // among the hosts that were asked for
+    Duration ago{};
+
+    void fields(auto& visit) { visit(index, ago); }
+  };
+
   std::vector<std::optional<HostVerdict>> hosts;  // absent: not known here
   uint64_t ticket = 0;
+  std::vector<Retired> retired;  // of those that have no verdict
 
-  void fields(auto& visit) { visit(hosts, later(ticket)); }
+  void fields(auto& visit) { visit(hosts, later(ticket, retired)); }
 };
 
 // Answered with `Spreads`.

@@ -86,7 +86,10 @@ void HostTable::add(Sighting sighting, Duration now) {
     return;
   }
   const auto [host, is_new] = hosts_.try_emplace(id);
-  if (is_new) ids_.push_back(id);
+  if (is_new) {
+    ids_.push_back(id);
+    retired_.erase(id);
+  }
   Entry& entry = host->second;
   if (!entry.note_run(sighting, now) || (!is_new && now < entry.heard)) return;
   slowest_poll_ = std::max<Duration>(slowest_poll_, sighting.card.poll_ms * 1ms);
@@ -149,12 +152,22 @@ HostPage HostTable::answer_to(const AskHosts& ask, Duration now) {
   return page;
 }
 
+void HostTable::note_retired(const std::vector<uint64_t>& hosts, Duration now) {
+  if (retired_.size() >= capacity_) retired_.clear();
+  for (const uint64_t id : hosts) {
+    if (!hosts_.contains(id)) retired_[id] = now;
+  }
+}
+
 Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
   Verdicts verdicts{.ticket = salt_ + static_cast<uint64_t>(now.count())};
   const bool forget = ask.forget && ask.is_valid_at(verdicts.ticket);
   for (const uint64_t id : ask.hosts) {
     auto& verdict = verdicts.hosts.emplace_back();
     const auto host = hosts_.find(id);
+    if (const auto retired = retired_.find(id); retired != retired_.end())
+      verdicts.retired.push_back(
+          {static_cast<uint8_t>(verdicts.hosts.size() - 1), now - retired->second});
     if (host == hosts_.end()) continue;
     verdict = judge(host->second, now);
     if (!forget) continue;
@@ -162,6 +175,7 @@ Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
     for (Run& run : host->second.runs) run.heard.reset();
     if (verdict->troubles.forgettable()) hosts_.erase(host);
   }
+  if (forget && ask.retire) note_retired(ask.hosts, now);
   if (ids_.size() > 2 * hosts_.size()) {
     sort_ids();
     std::erase_if(ids_, [this](uint64_t id) { return !hosts_.contains(id); });

@@ -62,6 +62,7 @@ class HostTable {
   };
 
   void sort_ids();
+  void note_retired(const std::vector<uint64_t>& hosts, Duration now);
   HostVerdict judge(const Entry& entry, Duration now) const;
   HostPage answer_to(const AskHosts& ask, Duration now);
   Verdicts answer_to(const AskVerdicts& ask, Duration now);
@@ -72,6 +73,8 @@ class HostTable {
   ServerKeys keys_;
   size_t capacity_;
   std::unordered_map<uint64_t, Entry> hosts_;
+  // When an operator had each forgotten. It starts afresh once it has `capacity_` entries.
+  std::unordered_map<uint64_t, Duration> retired_;
   // A listing goes in the order of ids, so that it needs no state between its pages. They are put
   // in order only then, since cards come far more often. Forgotten hosts' ids linger.
   std::vector<uint64_t> ids_;
