@@ -288,6 +288,21 @@ TEST_F(Remote, ARosterThatIsNotSavedUnmasksNoSite) {
   EXPECT_TRUE(read());
 }
 
+TEST_F(Remote, WhatWasSavedCountsWhileAnotherChangeIsNot) {
+  roster->settings.unmasked_sites = {"a"};
+  const auto next = std::make_shared<Roster>(*roster);
+  ++next->version;
+  down = {1, 2, 3};
+  for (const uint64_t saved : {4, 5}) {
+    alter = [&](Service& service) {
+      service.set_roster(roster, changes);
+      service.set_roster(next, {saved + 1, saved});
+    };
+    open("a");
+    EXPECT_EQ(read().has_value(), saved == 4) << "the server never held change 5";
+  }
+}
+
 TEST_F(Remote, ARosterThatWasLostYieldsToTheNextSteerers) {
   const auto lasting = std::make_shared<Roster>(*roster);
   lasting->settings.regions = {{"north", {"a", "b"}}};
@@ -334,6 +349,21 @@ TEST_F(StaleSeed, DelaysOnlyOneReadOfAReaderThatIsCutOffToo) {
   EXPECT_GT(silences, 0);
   EXPECT_TRUE(read().value().unmasked);
   EXPECT_EQ(silences, 0);
+}
+
+TEST_F(StaleSeed, WaitsAgainForServersWhoseRepliesCameBetweenReads) {
+  cut_off = {1, 2, 3};
+  EXPECT_TRUE(read());
+  std::vector<Outgoing> out;
+  reader.start(++entropy, now(), out);
+  for (size_t n = 0; n < out.size() && !reader.result(); ++n) exchange(Outgoing{out[n]}, out);
+  ASSERT_TRUE(reader.result());
+  cut_off = {};
+  for (const Outgoing& request : std::exchange(out, {})) exchange(request, out);
+  for (const Bytes& reply : replies) reader.on_late_packet(reply);
+  cut_off = {1, 2, 3};
+  EXPECT_TRUE(read());
+  EXPECT_GT(silences, 0);
 }
 
 TEST_F(Remote, ALowerEraIsTakenOnceNoSpanOfTheLastCanBeRead) {

@@ -8,6 +8,9 @@ by it: with a floor that nobody had declared (reads 2 ms out of order), believin
 **Rule: a floor or a single source counts only once some server has called that very roster saved** (`Edition`). Until then the roster yields to any other that is held in a later epoch.
 Nor does an unsaved roster of an earlier epoch replace it, or a host that reaches both sides of the cut would go back and forth.
 
-**Cost.** Between a change and the news that it is saved, hosts use no floor and need two servers. Behind a cut that holds an unsaved change, that lasts as long as the cut.
+**The first fix caused a bug,** which a new tester, also a model, found. It dropped every declaration while any change was unsaved. When disks stalled for 22 s in an unrelated change,
+sites of one server went from 2.7 to 10.3 ms. So a directory now also says how much of its floor and single source the last saved roster has too, and that much counts meanwhile.
 
-Tests: `lost_change_leaves_hosts_a_floor`, `lost_change_leaves_hosts_unmasked`, `lost_change_costs_hosts_their_region`, and `Remote.ARosterThat*`.
+**Cost.** Nine bytes in a directory while a change is unsaved. A server of 0.5.0 doesn't send them, nor does one that restarted during the change. Its hosts use no floor and need two servers until the save.
+
+Tests: `lost_change_leaves_hosts_a_floor`, `lost_change_leaves_hosts_unmasked`, `lost_change_costs_hosts_their_region`, `stalled_change_costs_hosts_their_*`, and `Remote.ARosterThat*`.

@@ -10,6 +10,9 @@ knows of is asked. The first that has a steerer ends the wait. An agent does thi
 
 The tester proposed to go by whether the server gets frames. A reader can only tell that from the server's time, which is what is in doubt, and between long frames no server would count.
 
+A new tester, a model, suspected that a handle which had once been cut off would not hear far servers again within the minute, since their replies come between its reads.
+That was never shown on real processes. Such a reply now ends that server's silence. The first read after the cut heals still doesn't wait for it.
+
 **Cost.** None while there is a steerer. Otherwise such a read takes two more round trips. If some servers are silent, one read in a minute waits about 0.3 s for them.
 
 Tests: `stale_seed_is_believed_alone`, `stale_seed_denies_remote_scope`, and `StaleSeed.*`.

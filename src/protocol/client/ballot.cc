@@ -40,8 +40,8 @@ Edition Edition::of(const HostReply& reply, const Directory& directory) {
           .changes = reply.changes.held,
           .anchors = directory.anchors,
           .site_servers = directory.site_servers,
-          .unmasked = directory.unmasked,
-          .declared_floor = directory.floor,
+          .declared = {directory.floor, directory.unmasked},
+          .lasting = {directory.saved_floor, directory.saved_unmasked},
           .epoch = reply.changes.epoch,
           .saved = reply.roster_saved()};
 }
@@ -57,8 +57,7 @@ void Edition::hear(const HostReply& reply) {
   // A later roster may have a lower floor, or no longer believe one server. So neither is relied on
   // until its directory has come.
   if (precedes_roster_of(reply)) {
-    declared_floor = 0ns;
-    unmasked = false;
+    declared = lasting = {};
   } else if (reply.roster_version == roster_version) {
     epoch = std::max(epoch, reply.changes.epoch);
     saved |= reply.roster_saved();

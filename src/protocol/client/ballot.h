@@ -45,6 +45,12 @@ class Agreed {
   PerScope<std::optional<Trail>> trails_;
 };
 
+// What an operator has declared of a site, and a host can't check.
+struct Declarations {
+  Duration floor{};
+  bool unmasked = false;
+};
+
 // The directory that a host has of one site.
 struct Edition {
   SiteId site = 0;  // 0: it has none
@@ -52,15 +58,16 @@ struct Edition {
   uint64_t changes = 0;  // that its server held
   uint32_t anchors = 0;
   uint32_t site_servers = 0;
-  bool unmasked = false;
-  Duration declared_floor{};
-  Epoch epoch = 0;     // the latest in which a server has held this roster
-  bool saved = false;  // some server has said so
+  Declarations declared;
+  Declarations lasting;  // whether or not this roster is ever saved
+  Epoch epoch = 0;       // the latest in which a server has held this roster
+  bool saved = false;    // some server has said so
 
   static Edition of(const HostReply& reply, const Directory& directory);
-  // A roster that is not saved may yet be lost, so what it declares doesn't count.
-  size_t sources_needed() const { return unmasked && saved ? 1 : 2; }
-  Duration floor() const { return saved ? declared_floor : 0ns; }
+  // A roster that is not saved may yet be lost, so what only it declares doesn't count.
+  const Declarations& credit() const { return saved ? declared : lasting; }
+  size_t sources_needed() const { return credit().unmasked ? 1 : 2; }
+  Duration floor() const { return credit().floor; }
   bool gives_credit() const { return sources_needed() == 1 || floor() > 0ns; }
   // Versions rise, except that a later steerer may lack a change that was never saved.
   bool precedes_roster_of(const HostReply& reply) const;

@@ -197,6 +197,10 @@ void Trust::canvass(std::span<const Address> servers) {
   ready_ = strangers_.empty();
 }
 
+void Trust::hear_late(uint64_t nonce) {
+  for (Stranger& stranger : strangers_) stranger.silent &= stranger.inquiry.nonce != nonce;
+}
+
 void Trust::check_ready() {
   const auto done = [](const Stranger& one) { return one.answered || one.silent; };
   ready_ = ready_ || (compared_ && std::ranges::all_of(strangers_, done));

@@ -97,6 +97,8 @@ class Trust {
   // Holds time back until these have had their say, or one that has a steerer. It doesn't wait for
   // those that were silent the last time.
   void canvass(std::span<const Address> servers);
+  // A reply of any age shows that its server is silent no longer.
+  void hear_late(uint64_t nonce);
 
   // Answers have caught the host's clocks at a fault, which may explain the beats that are on
   // trial.
@@ -116,8 +118,9 @@ class Trust {
     bool silent = false;  // through all tries, and since
 
     Address address() const { return inquiry.to; }
+    // Nobody waits for a silent one, so its reply must count however late it comes.
     void ask_again() {
-      inquiry.nonce = 0;
+      if (!silent) inquiry.nonce = 0;
       answered = false;
     }
   };
