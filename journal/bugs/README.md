@@ -8,13 +8,16 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A restored backup sent stamps back](eras/backup-misses-waited-eras.md)
 - [Reads resumed, wrong, once clocks that had gone back caught up](eras/clocks-back-reads-resume-wrong.md)
 - [An era began below old stamps, beside a wall clock that was hours ahead](eras/era-from-a-backup-beside-a-far-wall-clock.md)
+- [A host rejected a restored cluster for good](eras/host-rejects-the-era-after-a-restore.md)
 - [Hosts that couldn't read asked every site through the wait for an era](eras/hosts-flood-servers-that-wait-for-an-era.md)
 - [Disks from `init` leave a site's scope wide](eras/init-disks-leave-scope-wide.md)
 - [An interrupted first `cluster up` put stamps ahead of the date](eras/interrupted-cluster-up-leads-the-date.md)
 - [Originals that started long after their copies took no time from the hosts](eras/late-originals-refuse-the-hosts-time.md)
+- [A restored lead was lost with the one server that had the backup](eras/lead-stays-with-one-server.md)
 - [A long stop of all processes ended the era if one host was new](eras/long-stop-of-processes-ends-era.md)
 - [A long stop ended the era if no host had kept its span](eras/long-stop-without-old-hosts-ends-era.md)
 - [Originals at other addresses than their copies still went on in an ended era](eras/moved-back-originals-go-on-in-an-ended-era.md)
+- [The last disks written gave way, and their horizon with them](eras/newest-disks-give-up-their-horizon.md)
 - [A server forgot a time that it had just regained](eras/note-keeps-lapsed-span.md)
 - [One new host cancelled the word of three old ones](eras/one-new-host-voids-three-witnesses.md)
 - [One restored disk lost the lead](eras/one-restored-disk-loses-lead.md)
@@ -22,12 +25,17 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Going back to the originals dropped a change in silence](eras/originals-drop-change-and-hosts.md)
 - [Originals went on in an era that their copies had ended](eras/originals-go-on-in-an-ended-era.md)
 - [Servers that are moved and moved back can give wrong spans](eras/originals-go-on-unheard-by-hosts.md)
+- [A pause is saved as a scope's lead, and leaves the scope wide](eras/pause-puts-scopes-era-ahead-of-date.md)
+- [A pause starts an era ahead of the date](eras/pause-starts-era-ahead-of-date.md)
+- [A refuted word shortens a scope's wait for an era](eras/refuted-word-shortens-a-scopes-wait.md)
 - [A remote read returned the time of an era that had ended](eras/remote-read-of-ended-era.md)
 - [A restore that no host could expose gave wrong spans](eras/restore-beside-cut-off-hosts.md)
 - [Restored disks passed for current ones, beside servers that knew better](eras/restored-disks-pass-for-current.md)
 - [Starting the servers before the agents left all hosts wide](eras/servers-before-agents-stay-wide.md)
 - [A slow host kept restarted servers from making frames](eras/slow-host-holds-restarted-servers.md)
+- [A restore went by the servers' wall clocks alone](eras/slow-wall-clocks-after-a-restore.md)
 - [A stale host made restored servers drop their lead](eras/stale-host-voids-backups-lead.md)
+- [A backup missed what the oscillators gained in a long stop](eras/time-resumes-ahead-of-the-date.md)
 - [A host that counted as rebooted read again](eras/too-wide-host-reads-again.md)
 - [`--trust-wall-clocks` was taken on the files from `init`](eras/trust-wall-clocks-on-init-disks.md)
 
@@ -63,6 +71,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## handbacks
 
+- [A few hosts with more keys set the time](handbacks/few-hosts-with-more-keys-set-the-time.md)
 - [Four wrong hosts of fourteen set a site's time](handbacks/few-near-hosts-set-the-site-scope.md)
 - [The first fifteen hosts decided a handback](handbacks/first-fifteen-hosts-decide.md)
 - [A rebooted host's first read comes late after a handback](handbacks/first-span-after-handback.md)
@@ -74,6 +83,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [One site's wrong hosts set the time, though most of all hosts were sound](handbacks/one-sites-wrong-hosts-set-the-time.md)
 - [One wide host of three widens the cluster](handbacks/one-stale-host-widens-cluster.md)
 - [Outvoted hosts set the site's scope](handbacks/outvoted-hosts-set-the-site-scope.md)
+- [Paused servers count only the first hosts' votes](handbacks/paused-servers-count-only-the-first-hosts.md)
 - [Recovery takes longer than 3 s at long periods](handbacks/reboots-between-long-frames.md)
 - [The new schedule brought two wrong answers back](handbacks/schedule-brings-back-few-near-hosts.md)
 - [The simulator called a wait needless that was not](handbacks/seed-64010265.md)
@@ -94,6 +104,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Under a long poll, a host widened seconds after its own jump](hosts/probation-under-a-long-poll.md)
 - [A quick return to the originals dropped a change, and lost the hosts](hosts/quick-way-back-strands-hosts.md)
 - [Remote reads in a slow site's scope timed out with no fault](hosts/remote-site-read-times-out.md)
+- [The transmit stamp of a flooded copy gave wrong spans](hosts/stamp-of-a-flooded-copy.md)
 
 ## installation
 
@@ -115,6 +126,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A taken side port kept a daemon from starting](installation/taken-side-port-stops-daemons.md)
 - [Two users ran servers on one data folder](installation/two-users-share-one-data-folder.md)
 - [The units would delete a page or a note in /dev/shm](installation/units-delete-files-in-dev-shm.md)
+- [Daemons aborted on valid input](installation/valid-input-outgrows-its-room.md)
 
 ## keys
 
@@ -135,6 +147,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A rotation of keys asked only a stray](keys/rotation-asks-only-a-stray.md)
 - [A rotation cut off a cloned host](keys/rotation-cuts-off-cloned-host.md)
 - [`key rotate` found no server after the first ones were replaced](keys/rotation-loses-replaced-servers.md)
+- [A rotation told the operator to give a removed server the new keys](keys/rotation-rekeys-removed-server.md)
 - [Two `init` at once mixed two clusters](keys/two-inits-split-the-keys.md)
 - [`status --watch` went blind after a rotation of keys](keys/watch-goes-blind-after-retire.md)
 
@@ -143,6 +156,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A broken search domain keeps an uninstalled server running](kubernetes/broken-search-domain-keeps-uninstalled-server.md)
 - [The namespace of a cluster without a majority could not be deleted](kubernetes/helm-broken-namespace-never-goes.md)
 - [The chart's chronyd never restarted after a kill](kubernetes/helm-chronyd-stale-pid.md)
+- [Waiting pods gave up together](kubernetes/helm-disk-blip-stops-waiting-servers-together.md)
 - [An outage of DNS let a waiting server stop](kubernetes/helm-dns-outage-stops-waiting-server.md)
 - [A server whose disk hung never ended](kubernetes/helm-hung-server-never-stops.md)
 - [Keys couldn't be rotated by the chart's manual](kubernetes/helm-key-rotation-cannot-go-on.md)
@@ -161,58 +175,87 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 - [A list in `after` was taken for one missing id](ledgers/after-list-is-misread.md)
 - [A list in `after` with tabs or line breaks was taken for one missing id](ledgers/after-list-with-tabs-is-misread.md)
+- [A clear span in one scope vouched for the others](ledgers/clear-cluster-span-hides-sites-window.md)
 - [The manual overstated what spans prove after a commit wait](ledgers/commit-waited-ledger-is-unproved.md)
 - [A CSV file cut in its last cell gave false verdicts](ledgers/csv-cut-in-its-last-cell.md)
+- [`--doubtful lists/*` was refused with the wrong advice](ledgers/doubtful-takes-only-one-list.md)
+- [A command's own failure exited as an answer](ledgers/full-disk-exits-after.md)
 - [An id with a space was taken for a list](ledgers/id-with-a-space-is-taken-for-a-list.md)
+- [`--join` proved an order from rounded reports](ledgers/join-proves-rounded-reports.md)
 - [`order --join` proved a ledger of which one part was never checked](ledgers/join-skips-an-empty-report.md)
 - [The manual's own log was refused, or misjudged](ledgers/log-recipe-with-a-limit.md)
 - [A mark beside a title dropped its column](ledgers/marked-header-drops-a-column.md)
 - [A `#` before a quoted title dropped its column](ledgers/marked-quoted-header-drops-a-column.md)
 - [A missing id beside a found one was taken for a list](ledgers/missing-id-beside-found-one-is-a-list.md)
 - [Mixed kinds of event slowed `order` tenfold](ledgers/mixed-events-slow-order.md)
+- [Valid CSV with a note of two lines was refused](ledgers/note-between-spans-is-refused.md)
 - [One id with a space hid every list in `after`](ledgers/odd-id-hides-lists.md)
+- [`order` hung if it couldn't make its threads](ledgers/order-hangs-at-thread-limit.md)
 - [`order` ignored an id's `unique`](ledgers/order-ignores-unique.md)
 - [`order --json` printed many lines](ledgers/order-json-has-many-lines.md)
 - [A padded `NULL` was taken for an id](ledgers/padded-null-is-an-id.md)
+- [`--pair` said that a listed event was outside its list](ledgers/pair-calls-a-listed-event-outside-its-list.md)
 - [`order --pair` still judged a cut stamp](ledgers/pair-judges-cut-stamp.md)
+- [`--pair` refused a stamp in a site's scope beside the site's span](ledgers/pair-refuses-stamp-in-sites-scope.md)
+- [An empty value counted as an option that was left out](ledgers/pair-with-empty-id-exits-before.md)
+- [A ledger with an unlisted event was proved](ledgers/references-trust-a-list-with-a-gap.md)
+- [A file that was written anew during the check was proved](ledgers/replaced-ledger-is-proved.md)
 - [`order --stamp-field` related the stamps of two sites](ledgers/stamp-field-relates-two-sites.md)
+- [The zeros of a failed read were taken for a time](ledgers/stamp-field-takes-zeros-for-a-time.md)
 - [A wide site span hid a contradiction](ledgers/wide-site-hides-contradiction.md)
+- [A window hid a repeated `seq` or id](ledgers/window-hides-repeated-seq.md)
 
 ## liars
 
+- [Hosts kept a roster that the cluster never saved](liars/lost-change-stays-with-hosts.md)
 - [An old dispute outvoted sound servers](liars/old-dispute-outvotes-sound-servers.md)
 - [A sound server was blamed for a peer's clock](liars/sound-server-blamed-for-peers-clock.md)
+- [A new reader took one stale server's word on the roster](liars/stale-seed-is-believed-alone.md)
 - [A steerer whose counter jumped by 19 years made no frames](liars/steerers-far-counter-stops-frames.md)
 
 ## library
 
 - [Cancelling a thread in a remote read ended the process](library/cancelled-thread-aborts-process.md)
+- [A forked child's queue closed the child's own file](library/childs-queue-closes-its-file.md)
 - [C++ errors from another shared library weren't recognised](library/cpp-error-code-across-libraries.md)
 - [A cut page ends a reader that blocks SIGBUS](library/cut-page-ends-masked-reader.md)
 - [A page that was cut short gave a span in 1970, or ended the reader](library/cut-page-gives-wrong-span.md)
 - [A watchdog stayed on a deleted page, and missed doubtful windows](library/doubtful-misses-a-new-page.md)
+- [A fake clock called a scope that it lacks `NOT_SYNCED`](library/fake-clock-calls-a-lacking-scope-not-synced.md)
 - [A thread that was held up erased its handle's memory of a step](library/held-up-thread-erases-readers-memory.md)
 - [An idle handle counted a covered step twice](library/idle-handle-counts-covered-step-again.md)
+- [A thread's ids fell between two copies of the library](library/ids-fall-between-wheel-and-c-library.md)
 - [A thread kept its last id in eight clusters, not nine](library/ids-in-nine-clusters.md)
 - [Java's close hung after a stack overflow in a read](library/java-close-after-stack-overflow.md)
 - [An endless Java wait stopped all virtual threads' timers](library/java-endless-wait-stops-virtual-timers.md)
+- [The jar could be loaded only six times in one JVM](library/java-redeploys-run-out-of-static-tls.md)
 - [Virtual threads used up Java's direct memory](library/java-virtual-threads-direct-memory.md)
+- [Java's writer stayed locked after a stack overflow](library/java-writer-hangs-after-stack-overflow.md)
+- [A jump of the merger's clocks shut out sound writers](library/mergers-jump-shuts-out-sound-writers.md)
 - [Any local user could make a restarted agent blank its page](library/page-read-lock.md)
+- [pip packed the old library after a change under `src/`](library/pip-from-a-checkout-keeps-the-old-library.md)
 - [Closing a Python clock could miss a wait](library/python-close-misses-a-wait.md)
 - [Ctrl-C didn't end Python's remote read](library/python-remote-read-ignores-ctrl-c.md)
 - [Python's remote read never ended on a slow path](library/python-remote-read-never-ends-far-away.md)
+- [A signal during Python's `begin` stopped the watermark for good](library/python-signal-in-begin-stops-watermark.md)
+- [A Python wait never timed out while `time.monotonic` was frozen](library/python-timeout-never-ends-in-frozen-time.md)
 - [A second Python interpreter broke the first](library/python-two-interpreters.md)
 - [A queue with 30 waits was full](library/queue-full-of-cancelled-waits.md)
+- [Writers whose clocks refused stopped the stream for all](library/refused-writers-stop-the-stream.md)
 - [After an agent's restart, its region had an empty name](library/region-name-empty-after-restart.md)
 - [Remote reads timed out for good once the seeds had been replaced](library/remote-read-stuck-on-dead-seeds.md)
 - [Remote reads in a site's scope timed out while another site stood in](library/remote-site-read-hangs-while-away.md)
+- [A Rust `staticlib` lacked the carried library](library/rust-staticlib-lacks-the-library.md)
 - [A waker's panic hung all later Rust waits](library/rust-waker-panic-hangs-later-waits.md)
 - [A small jump made a handle forget what its clocks had done](library/small-jump-erases-readers-memory.md)
+- [A statically linked Go program aborted before `main`](library/static-go-program-aborts-at-start.md)
 - [A step back made a handle cover an earlier step twice](library/step-back-counts-covered-step-again.md)
 - [A handle forgot a step that came within a read](library/step-within-a-read-is-forgotten.md)
+- [Stopping the example's merger dropped acknowledged events](library/stopped-merger-drops-acknowledged-events.md)
 - [The stream example held only while all its parts behaved](library/stream-example-trusts-its-peers.md)
 - [Reads that timed out kept a shared remote handle from settling](library/timed-out-reads-starve-shared-handle.md)
 - [Go's wait thread took a whole core after an error](library/wait-thread-spins-after-error.md)
+- [A wheel that Python 3.12 built aborted older Pythons](library/wheel-from-python-3-12-aborts-older-ones.md)
 
 ## load
 
@@ -222,19 +265,24 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [The fuzzer of the hosts' table got no answer to a request](load/fuzzer-expects-an-answer-to-every-request.md)
 - [Hosts kept to dead servers when half of a busy site died](load/half-of-a-busy-site-dies.md)
 - [With a long poll, servers had no pace to ask for](load/hurried-hosts-of-a-long-poll.md)
+- [What waited for one peer stopped datagrams to all](load/one-peer-fills-a-socket.md)
 
 ## membership
 
 - [A pause of a third server let a waiting one stop](membership/blip-stops-waiting-server.md)
 - [A removal left the majority to a failing disk](membership/change-needs-failing-disk.md)
+- [A change of members let two servers stop](membership/change-of-members-lets-two-servers-stop.md)
 - [A change began on a majority that had just died](membership/change-without-running-majority.md)
 - [Commands kept asking a server that was cut off](membership/commands-stick-to-cut-off-server.md)
 - [Beside a harmless cut, two servers were let go together](membership/cut-lets-two-servers-stop.md)
 - [A damaged `admin.toml.latest` stopped all notes](membership/damaged-latest-stops-all-notes.md)
+- [A deposed steerer made a command carry its change out twice](membership/deposed-steerer-makes-a-change-happen-twice.md)
 - [The first changes of a cluster failed if asked for together](membership/first-changes-together-fail.md)
 - [First servers that were rebuilt at new addresses made a second cluster](membership/first-servers-rebuilt-elsewhere.md)
 - [A full note folder stopped the servers](membership/full-note-folder-large-roster.md)
+- [A candidate whose disk hung blocked every election](membership/hung-candidate-blocks-the-election.md)
 - [`status` prescribed a `recover` that no server could take](membership/init-files-after-replacing-all.md)
+- [An acknowledged change lost to older disks](membership/last-change-loses-to-older-disks.md)
 - [Twenty changes at once never ended](membership/many-admins-livelock.md)
 - [Rebuilding the first servers founded a second cluster](membership/member-add-hands-out-founding-record.md)
 - [`member add` overwrote an edited `server.toml`](membership/member-add-overwrites-edited-config.md)
@@ -257,13 +305,17 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`steer transfer` to a steerer that had just died exited 0](membership/transfer-names-a-dead-steerer.md)
 - [`steer transfer` needed a majority in reach of the command](membership/transfer-needs-majority-in-reach.md)
 - [`steer transfer` needed the steerer in reach, if a majority was](membership/transfer-needs-steerer-in-reach.md)
+- [An unsaved change hid the loss of an acknowledged one](membership/unsaved-change-hides-a-lost-one.md)
 - [`member wait-to-stop` found no cluster once its seeds were replaced](membership/wait-to-stop-misses-replaced-seeds.md)
+- [`wait-to-stop` let any unknown name stop](membership/wait-to-stop-passes-unknown-name.md)
 
 ## monitoring
 
 - [An alarm before the first scrape was silent](monitoring/alarm-before-first-scrape-is-silent.md)
 - [An alarm after a reboot raised no alert](monitoring/alert-misses-a-reboot.md)
+- [`status --check` passed a host that was too wide in its site](monitoring/check-passes-host-wide-in-its-site.md)
 - [`status --check` passed beside a wide host](monitoring/check-passes-wide-host.md)
+- [A cut link silenced the alerts on a site's hosts](monitoring/cut-link-silences-a-sites-host-alerts.md)
 - [One restart dropped dead hosts from the list](monitoring/dead-host-lost-with-one-server.md)
 - [No change was confirmed from 500 ms away](monitoring/far-operator-confirms-nothing.md)
 - [Commands took a far site for silent](monitoring/far-site-counts-as-silent.md)
@@ -273,16 +325,25 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A host that is cut from one server looks healthy](monitoring/host-cut-from-server-looks-healthy.md)
 - [Dead hosts raised no alert at Prometheus's defaults](monitoring/hosts-alert-never-fires-at-default-scrape.md)
 - [A server with a hung disk looked healthy](monitoring/hung-disk-looks-healthy.md)
+- [The last site was lost in silence](monitoring/last-site-is-lost-in-silence.md)
+- [An outage's width was called distance](monitoring/outage-width-is-called-geography.md)
+- [A restart blamed sound oscillators](monitoring/restart-blames-sound-oscillators.md)
 - [A server whose file named another site than the roster went unnamed](monitoring/server-in-wrong-site-is-not-named.md)
+- [`settings show` gave old settings in silence](monitoring/settings-show-gives-old-settings-in-silence.md)
 - [A lost site was not named if it took the majority](monitoring/site-lost-silent-without-steerer.md)
 - [`/status.json` left out the hosts](monitoring/status-json-hides-dead-hosts.md)
+- [`status` named a command that timed out](monitoring/status-names-a-word-that-times-out.md)
 - [Beside one cut, `status` named sound links too](monitoring/status-names-sound-links-as-cut.md)
+- [Requests for the status kept out health checks](monitoring/status-requests-keep-out-health-checks.md)
+- [`status` showed hosts wide after they had narrowed](monitoring/status-shows-hosts-wide-after-they-narrowed.md)
+- [The 32nd site had no hosts](monitoring/thirty-second-site-has-no-hosts.md)
 - [A server that nobody heard looked healthy](monitoring/unheard-server-looks-healthy.md)
 - [`status --watch` brought back a note that `recover` had cleared](monitoring/watch-brings-back-stale-latest.md)
 - [`status --watch` overwrote another cluster's note](monitoring/watch-wipes-other-clusters-note.md)
 
 ## postgres
 
+- [ATTACH failed beside a default partition](postgres/attach-beside-default-partition-fails.md)
 - [The manual's ATTACH changed a snapshot](postgres/attach-changes-snapshot.md)
 - [The update stopped a backup role's dumps](postgres/backup-role-cannot-dump.md)
 - [A hand-made trigger dropped committed rows](postgres/before-trigger-drops-rows.md)
@@ -291,12 +352,17 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A refused restore stopped all commits](postgres/clean-restore-stops-commits.md)
 - [Stamps were deleted while their rows were attached again](postgres/cleanup-beside-reattach-loses-stamps.md)
 - [Reading the clock ended a subscriber's restore before its triggers came](postgres/clock-before-post-data-ends-restore.md)
+- [A schema that read the clock didn't restore](postgres/clock-in-schema-breaks-restore.md)
+- [A copy of the files answered for times after it](postgres/copied-files-answer-for-lost-commits.md)
 - [A copy of a subscriber never gave a snapshot](postgres/copy-of-subscriber-never-reads.md)
 - [A copy of a subscriber that no stamp had reached gave an empty past](postgres/copy-of-unfed-subscriber-gives-empty-past.md)
 - [A cursor locked a row after propose](postgres/cursor-locks-row-after-propose.md)
 - [Five kinds of DDL changed a finished snapshot](postgres/ddl-slips-past-guards.md)
 - [Any role could run code as the superuser](postgres/definer-trigger-gives-rights.md)
+- [Deleting stamps failed beside DDL](postgres/deleting-stamps-fails-beside-ddl.md)
 - [Deleting a stamp ran an owner's code as the superuser](postgres/deleting-stamps-runs-owners-code.md)
+- [DISCARD ALL let a snapshot pass a proposal](postgres/discard-all-drops-the-floor.md)
+- [A discard missed a snapshot from a jump](postgres/discard-misses-snapshot-from-a-jump.md)
 - [A crash undid a discard that a snapshot had shown](postgres/discard-undone-by-crash.md)
 - [A discard without a clock refused nothing](postgres/discard-without-clock-refuses-nothing.md)
 - [A subscription that had lost its tables changed a snapshot](postgres/dormant-subscription-changes-snapshot.md)
@@ -306,13 +372,16 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A dump beside `COPY FREEZE` restored to an unusable database](postgres/dump-beside-copy-freeze-is-unusable.md)
 - [A dump beside a partition's detach gained rows](postgres/dump-beside-detach-gains-rows.md)
 - [A dump beside a discard had neither the rows nor the gap](postgres/dump-beside-discard-loses-rows-and-gap.md)
+- [A dump beside ADD ATTRIBUTE didn't restore](postgres/dump-beside-new-attribute-loses-rows.md)
 - [A dump beside a rename has other rows](postgres/dump-beside-rename-changes-rows.md)
 - [A dump split a prepared transfer](postgres/dump-splits-prepared-transfer.md)
 - [Commits from before a subscription stop it](postgres/early-commits-stop-subscription.md)
+- [An empty ledger lost txn, and the dump didn't restore](postgres/empty-ledger-without-txn-breaks-restore.md)
 - [A restore that has ended takes no publisher's rows](postgres/ended-restore-stops-subscription.md)
 - [A restore that brought no stamps lost a promotion's gap](postgres/failed-restore-loses-promotions-gap.md)
 - [A subscriber's first copy beside an ATTACH was empty](postgres/first-copy-beside-attach-is-empty.md)
 - [A first use of the clock beside a dump lost the promotion's gap](postgres/first-use-beside-dump-loses-gap.md)
+- [A subscriber that followed a scope stamped backwards](postgres/followed-scope-stamps-backwards.md)
 - [The guard ran an owner's code as the superuser](postgres/guard-runs-owners-code.md)
 - [With good oscillators, a jump still stops commits](postgres/jump-stops-commits-with-good-oscillators.md)
 - [lastval() gave the transaction's number](postgres/lastval-gives-txn-number.md)
@@ -320,12 +389,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A trigger's name let TRUNCATE through](postgres/named-trigger-lets-truncate-through.md)
 - [Another event trigger's DDL made the guards forget their command](postgres/nested-ddl-hides-the-command.md)
 - [Nested domains crashed the server](postgres/nested-domains-crash-server.md)
+- [An extension that was created again answered for discarded times](postgres/new-extension-answers-for-discarded-times.md)
 - [A new partition failed `read_at` beside a subscription without tables](postgres/new-partition-fails-read-at.md)
 - [A ledger in a new schema took an old table's name unnoticed by a dump](postgres/new-schema-hides-taken-name.md)
 - [A new standby lacked the lock of a schema's rename](postgres/new-standby-lacks-renames-lock.md)
 - [A dump restored into a database from an old template lost its past](postgres/old-template-voids-restored-past.md)
 - [An open reader missed an attached partition's rows](postgres/open-reader-misses-attached-rows.md)
 - [An open rename of an enum's value changed a snapshot](postgres/open-rename-changes-snapshot.md)
+- [Ordinary roles discarded the past, reopened gaps and stopped commits](postgres/ordinary-roles-write-own-tables.md)
 - [An owner's code changed a snapshot from inside a command](postgres/owners-code-inside-ddl.md)
 - [A parallel restore deadlocked](postgres/parallel-restore-deadlocks.md)
 - [One ledger's dump left its rows without stamps](postgres/partial-restore-leaves-rows-unstamped.md)
@@ -337,26 +408,38 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A promotion before a restore's first use refuses the whole past](postgres/promotion-after-restore-refuses-whole-past.md)
 - [A statement went on writing after its proposal](postgres/propose-in-statement-backdates.md)
 - [A publisher's `use_scope` changes its subscriber's](postgres/publisher-changes-subscribers-scope.md)
+- [A publisher deleted stamps that its subscriber needed](postgres/publishers-cleanup-takes-subscribers-stamps.md)
+- [A restored dump answered for times after it](postgres/quiet-dump-answers-for-lost-commits.md)
 - [A role with no grants stopped all snapshots](postgres/reader-blocks-all-snapshots.md)
 - [Reading the clock stopped a subscriber that was seeded from a dump](postgres/reading-the-clock-stops-seeded-subscriber.md)
 - [A recovery after pg_upgrade had no gap](postgres/recovery-after-upgrade-has-no-gap.md)
 - [A refresh counted as taking over](postgres/refresh-counts-as-taking-over.md)
+- [A subscriber lost a commit that had failed](postgres/refused-commit-is-lost-on-subscriber.md)
 - [A migration that renamed a value and then added a column was refused](postgres/rename-then-new-column-is-refused.md)
 - [Reopening a gap beside `use_scope` took an older one](postgres/reopening-beside-use-scope-takes-older-gap.md)
 - [Reopening a gap reopened older ones](postgres/reopening-gap-reopens-older-ones.md)
+- [A restore computed a generated column anew](postgres/restore-recomputes-generated-column.md)
+- [A restore that lacked the gaps answered for discarded times](postgres/restore-with-the-stated-right-loses-gaps.md)
 - [A restored database took old numbers from anyone](postgres/restored-database-takes-old-numbers.md)
+- [A restored publication lacked the stamps](postgres/restored-publication-lacks-stamps.md)
 - [A rolled-back change made a new column count as old](postgres/rolled-back-change-ages-new-column.md)
+- [Rows of a rolled-back migration crashed the server](postgres/rolled-back-rows-crash-server.md)
 - [A rolled-back scope hung the database](postgres/rolled-back-scope-hangs-database.md)
 - [A rolled-back `use_scope` stopped a subscriber from following](postgres/rolled-back-scope-stops-following.md)
+- [A prepared subscription closed the past, though it was rolled back](postgres/rolled-back-subscription-closes-the-past.md)
 - [A takeover that was rolled back changed a snapshot](postgres/rolled-back-takeover-changes-snapshot.md)
+- [A row filter and VACUUM FULL stopped change capture](postgres/row-filter-stops-change-capture.md)
 - [A running statement added old rows to a table that had just joined](postgres/running-statement-backdates-rows.md)
+- [ROLLBACK TO lost an agreed stamp beside a deferred key](postgres/savepoint-with-deferred-key-loses-agreed-stamp.md)
 - [Renaming a schema of many ledgers stopped the standbys](postgres/schema-rename-kills-standby.md)
 - [Two subscribers get the same numbers](postgres/second-subscriber-shares-first-ones-numbers.md)
 - [A subscriber that was seeded from a dump stays closed](postgres/seeded-subscriber-stays-closed.md)
+- [read_at didn't wait for the synchronous standby](postgres/snapshot-skips-synchronous-standby.md)
 - [A standby's dump beside a schema's rename lacked rows](postgres/standby-dump-beside-schema-swap.md)
 - [A dump beside a schema's swap, which was taken back, lacked rows](postgres/standby-dump-beside-swap-and-back.md)
 - [A standby's dump beside VACUUM FULL lacked a commit, and its gap](postgres/standby-dump-beside-vacuum-full.md)
 - [A standby's read of a large object skipped the wait](postgres/standby-large-object-ends-early.md)
+- [A standby that was made during a rename's commit dumped other rows](postgres/standby-made-during-renames-commit.md)
 - [A standby stayed shut after early release was turned off](postgres/standby-stays-shut-after-early-release.md)
 - [Any role could crash the server](postgres/statement-trigger-crashes-server.md)
 - [A role with no grants stopped a ledger's commits](postgres/stranger-locks-ledger.md)
@@ -369,6 +452,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Reopening a gap also reopened a former publisher's](postgres/subscribers-reopening-reopens-publishers-gap.md)
 - [Subscribing counted as taking over](postgres/subscribing-counts-as-taking-over.md)
 - [A dump of one table beside an ATTACH was empty](postgres/table-dump-beside-attach-is-empty.md)
+- [Subscribers took over with no gap](postgres/takeover-loses-its-gap.md)
 - [A temporary dictionary took a ledger](postgres/temporary-dictionary-drops-ledger.md)
 - [Temporary objects took a whole ledger](postgres/temporary-objects-take-ledger.md)
 - [A temporary type took a ledger's column](postgres/temporary-type-drops-column.md)
@@ -385,10 +469,13 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## recover
 
+- [Servers that are cut off keep `--trust-hosts` for good](recover/cut-off-servers-trust-hosts-for-good.md)
 - [`recover --down-for` removed servers and didn't say so](recover/failed-word-hides-removal.md)
 - [Searching hosts hid a working majority from `recover`](recover/hasty-recover-between-long-frames.md)
 - [A late datagram armed a refused `recover` again](recover/late-request-rearms-refused-recover.md)
+- [One lost reply wasted `recover --down-for` for a whole site](recover/lost-reply-wastes-down-for.md)
 - [Old disks don't know of a slow host](recover/old-disks-forget-slow-host.md)
+- [A paused server obeys a `recover` that ended long ago](recover/paused-server-obeys-a-lapsed-recover.md)
 - [`recover` evicted a server that nobody had called down](recover/recover-evicts-unnamed-server.md)
 - [`--no-host-survived` was taken between the polls of a slow host](recover/recover-forgets-slow-host.md)
 - [`recover` missed a majority that made frames slowly](recover/recover-ignores-slow-frames.md)
@@ -404,6 +491,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A refused `recover` took effect later](recover/refused-recover-takes-effect.md)
 - [A `recover` that was refused had removed half of the servers](recover/refused-word-evicts-half.md)
 - [One agent that kept restarting held up `recover` for good](recover/restarting-agent-stalls-recover.md)
+- [A running `recover` repeats its word in the next outage](recover/running-recover-vouches-for-the-next-outage.md)
 - [A survivor without seats blocked an election](recover/seatless-survivor-blocks-election.md)
 - [Spans widened for good after `recover`](recover/spans-widen-for-good-after-recover.md)
 - [`status` named `--down-for` where it did nothing](recover/status-names-a-useless-word.md)
@@ -426,6 +514,8 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## scopes
 
+- [A birth's tie is in the wrong era](scopes/birth-tie-in-the-wrong-era.md)
+- [A claim on the cluster's scope would spoil a voter's disk](scopes/claim-on-the-clusters-scope.md)
 - [A congested link to other sites cost a site its own scope](scopes/congested-wan-costs-a-site-its-scope.md)
 - [One anchor's lost route cost a site of two its own scope](scopes/cut-off-anchor-costs-a-site-its-scope.md)
 - [No word could narrow a site with an even number of servers](scopes/even-site-takes-no-word.md)
@@ -473,20 +563,28 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## steps
 
+- [A covered freeze starts a late probation](steps/covered-freeze-starts-a-late-probation.md)
+- [A late request clears a freeze](steps/late-request-clears-a-freeze.md)
 - [Steps of the wall clocks, 200 ms apart, end the era in one site](steps/makestep-one-machine-at-a-time.md)
+- [Remote readers count as no hosts](steps/remote-readers-count-as-no-hosts.md)
+- [Restarted servers believe that there are no hosts](steps/restart-forgets-the-hosts.md)
 - [Stepping the only server ends the era](steps/safe-stepping-ends-era-of-one-server.md)
 - [With the agent down, a step back of the wall clock hid a later one forward](steps/step-back-hides-step-forward.md)
 - [Two steps that no handle saw hide a freeze](steps/steps-that-no-handle-saw.md)
 - [Wall steps on two sites, 220 ms apart, end the era](steps/steps-within-250-ms-end-era.md)
+- [Daemons keep their time across steps that they did not see](steps/stopped-servers-miss-a-freeze.md)
 - [A step of every wall clock ended the era, with two sites](steps/wall-step-on-two-sites-ends-era.md)
 - [A step of every wall clock left one of two sites wide](steps/wall-step-on-two-sites-too-wide.md)
+- [A woken agent's old step clears a freeze](steps/woken-agents-old-step-clears-a-freeze.md)
 
 ## strays
 
 - [A change reached only a stray, and exited 0](strays/change-reaches-only-a-stray.md)
 - [A command gave its change to a stray](strays/command-prefers-stray-to-cluster.md)
+- [Emptied servers brought a stray's time and roster back in their notes](strays/emptied-servers-keep-their-notes.md)
 - [A stray with a member's name hid that member](strays/namesake-hides-the-member.md)
 - [A stray with a member's name made changes fail at random](strays/namesake-stray-confuses-commands.md)
+- [A `recover` that did nothing dropped the note of the latest change](strays/needless-recover-forgets-the-strays.md)
 - [A stray of 0.3.0 hides a cluster that has no steerer](strays/old-stray-hides-cluster-without-steerer.md)
 - [One look during a pause made commands forget the cluster](strays/one-blind-look-hands-commands-to-stray.md)
 - [Servers that were restored on new machines stayed strays](strays/recover-at-new-addresses-leaves-strays.md)
@@ -511,16 +609,20 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [An upgrade from 0.2.0 left the scope offset at 125 ms](upgrades/upgrade-leaves-offset-125ms.md)
 - [An upgrade silenced every reference for a poll](upgrades/upgrade-silences-every-reference.md)
 - [At long frames, an upgraded site cost the old ones their pins](upgrades/upgrade-unpins-old-site.md)
+- [After a rolling upgrade, agents took servers of 0.4.0 for feature level 4](upgrades/upgraded-agent-believes-strays.md)
 
 ## utc
 
 - [`utc convert` skipped blank lines](utc/convert-skips-blank-lines.md)
+- [A copy of a log counted as a second server](utc/copy-of-a-log-counts-twice.md)
 - [A dismissed reference voted for itself](utc/dismissed-reference-returns.md)
 - [A dismissed reference went on logging](utc/dismissed-while-cut-off.md)
+- [Logs that had ended misplaced a site's stamps](utc/ended-logs-misplace-a-sites-stamps.md)
 - [Fast pulses hide a step of the wall clock](utc/fast-pulses-hide-a-step.md)
 - [chronyd's first update was believed unchecked](utc/first-update-is-believed-unchecked.md)
 - [References stopped voting after a step](utc/good-references-stop-voting.md)
 - [A leap second counted twice](utc/leap-taken-by-the-node.md)
+- [chronyd's list of sources vouched for pulses](utc/list-of-sources-vouches-for-pulses.md)
 - [A list of stamps was taken for a log](utc/list-of-stamps-is-taken-for-a-log.md)
 - [With `local`, pulses hid a step that chronyd noticed](utc/local-pulses-hide-a-noticed-step.md)
 - [Logs that could not be read were skipped](utc/log-is-passed-over.md)
@@ -565,14 +667,20 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## windows
 
+- [An agent that dies between two writes hides a freeze](windows/aborted-agent-lists-a-freeze-as-clear.md)
 - [A freeze across a new era got no window](windows/freeze-across-an-era-no-window.md)
 - [A freeze that a step of the wall clock ended got no window](windows/freeze-then-wall-step-no-window.md)
 - [Clocks that jumped forward and back got a window that missed every wrong span](windows/jump-and-back-ends-window-early.md)
 - [A small jump during a long cut gets no window](windows/jump-while-cut-off-no-window.md)
+- [A jumped host hides in a stepped server's span](windows/jumped-host-hides-in-a-stepped-servers-span.md)
 - [A new era hid a freeze from a host that read only in its site's scope](windows/new-era-hides-freeze-in-a-narrower-scope.md)
+- [A reader of a replaced page outlasts the window](windows/reader-of-replaced-page-outlasts-window.md)
+- [A region that returns lists a jump as clear](windows/region-that-returns-lists-a-jump-as-clear.md)
 - [A restart after a wall step hid a window](windows/restart-after-wall-step-no-window.md)
 - [A restart hid a freeze that showed only in the site's scope](windows/restart-hides-site-scope-window.md)
 - [A restart left a doubtful window open for good](windows/restart-leaves-window-open.md)
 - [`order` proved a false order in a site whose time was far from the cluster's](windows/site-far-from-cluster-time.md)
+- [A suspend hides a jump forward](windows/suspend-lists-a-jump-forward-as-clear.md)
 - [A reply with no time hid a window](windows/timeless-reply-hides-window.md)
 - [An uneven jump had a window that began too late](windows/uneven-jump-has-late-window.md)
+- [A window starts after a sync that could not have shown the jump](windows/window-starts-after-a-sync-with-far-servers.md)
