@@ -41,6 +41,7 @@ class Launch {
 
   // `word` is what the folder shows of the time before.
   void run(Word word) {
+    const ClusterTime steered_until = or_stop(cluster_.steered_until());
     start_servers();
     await([&] { return steering(); });
     dismiss_former_members();
@@ -53,6 +54,7 @@ class Launch {
     }
     if (word == Word::hosts_gone) await([&] { return time_restarted(); });
     await([&] { return scopes_steered(word); });
+    if (word == Word::hosts_gone) await([&] { return time_is_past(steered_until); });
     for (const LocalNode& host : cluster_.hosts()) hosts_.push_back(start(host));
     await([&] { return serving(); });
     await([&] { return reading(); });
@@ -130,6 +132,15 @@ class Launch {
     if (dated) return {};
     if (dated.error().kind != AdminError::Kind::refused) return tl::unexpected(dated.error().text);
     return achieved(Recover{Word::hosts_gone});
+  }
+
+  // The era begins at the date, and nobody has vouched that the wall clock didn't go back a little.
+  Result<> time_is_past(ClusterTime time) {
+    TRY(steering());
+    for (const auto& [server, status] : view_.statuses) {
+      if (view_.serves(server) && status.span->earliest > time) return {};
+    }
+    return fail("the time has yet to pass the last run's{}", waits_text(view_));
   }
 
   Result<> scopes_steered(Word word) {

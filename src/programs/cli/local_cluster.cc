@@ -11,7 +11,8 @@
 #include "platform/os/process.h"
 #include "platform/os/udp.h"
 #include "programs/cli/host.h"
-#include "protocol/quorum/store.h"
+#include "protocol/recovery/saved_horizon.h"
+#include "protocol/steering/stored_frame.h"
 
 namespace sc::cli {
 namespace {
@@ -124,8 +125,8 @@ LayoutOptions LocalCluster::layout_options() const {
               }};
 }
 
-Result<std::vector<Member>> LocalCluster::members() const {
-  auto servers = TRY(servers_in(layout_));
+Result<quorum::Store> LocalCluster::newest_disk() const {
+  const auto servers = TRY(servers_in(layout_));
   const ServerKeys keys = TRY(load_server_keys(layout_.cluster_keys()));
   std::optional<quorum::Store> newest;
   std::string cause;
@@ -142,7 +143,19 @@ Result<std::vector<Member>> LocalCluster::members() const {
     return fail("can't carry on in {}: {}; use a new folder", layout_.folder().native(),
                 cause.empty() ? "no server has kept its state" : cause);
   }
-  const quorum::Membership& listed = *newest->membership();
+  return std::move(*newest);
+}
+
+// Frames go on unsaved until the saved horizon is next renewed.
+Result<ClusterTime> LocalCluster::steered_until() const {
+  const quorum::Store newest = TRY(newest_disk());
+  return frame_in(newest.head().payload).value_or(Frame{}).horizon + SavedHorizon::kStep;
+}
+
+Result<std::vector<Member>> LocalCluster::members() const {
+  auto servers = TRY(servers_in(layout_));
+  const quorum::Store newest = TRY(newest_disk());
+  const quorum::Membership& listed = *newest.membership();
   std::erase_if(servers, [&](const Member& server) { return listed.find(server.id()) == nullptr; });
   std::ranges::sort(servers, {}, [&](const Member& server) { return listed.seat_of(server.id()); });
   return servers;

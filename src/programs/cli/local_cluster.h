@@ -5,6 +5,7 @@
 
 #include "platform/config/layout.h"
 #include "programs/cli/commands.h"
+#include "protocol/quorum/store.h"
 
 namespace sc::cli {
 
@@ -44,6 +45,8 @@ class LocalCluster {
   // Those with files here that the newest disk lists. Others must stay down: after a recovery they
   // may be a majority of the roster that they remember.
   Result<std::vector<Member>> members() const;
+  // The latest time that the servers can have given, while their disks kept up.
+  Result<ClusterTime> steered_until() const;
   // Whether any page in the runtime folder still gives time.
   bool any_host_reads() const;
 
@@ -62,6 +65,7 @@ class LocalCluster {
   LocalCluster(Layout layout, uint64_t id, const Shape& shape)
       : layout_(std::move(layout)), id_(id), shape_(shape) {}
 
+  Result<quorum::Store> newest_disk() const;
   Address loopback() const;
   Path clocks_file() const { return runtime_dir() / "clocks"; }
   std::string clock_name(size_t index) const;
