@@ -133,10 +133,21 @@ inline Reading from_c(const spanclock_reading& reading) {
   return {from_c(reading.span),
           {scale.cluster, scale.era, static_cast<Scope>(scale.scope), scale.scope_id}};
 }
-// As elsewhere in std::chrono, a negative timeout has already run out.
-inline std::int64_t timeout_ns(Duration timeout) {
-  return timeout.count() < 0 ? 0 : timeout.count();
-}
+// A timeout in any unit. As elsewhere in std::chrono, a negative one has already run out. One that
+// is too long for nanoseconds, such as seconds::max(), never does.
+struct Timeout {
+  Timeout() = default;
+  template <class Rep, class Period>
+  Timeout(std::chrono::duration<Rep, Period> time) {  // NOLINT(*-explicit-constructor)
+    const std::chrono::duration<long double, std::nano> exact = time;
+    if (exact >= Duration::max())
+      ns = Duration::max().count();
+    else if (exact.count() > 0)
+      ns = static_cast<std::int64_t>(exact.count());
+  }
+
+  std::int64_t ns = 0;
+};
 
 inline void require(int error) {
   if (error != SPANCLOCK_OK) throw std::system_error(static_cast<spanclock_error>(error));
@@ -287,12 +298,11 @@ class Clock {
     detail::require(spanclock_wait_past(handle(), detail::to_c(time), -1));
   }
   // These two return false on a timeout.
-  [[nodiscard]] bool wait_past(Time time, Duration timeout) const {
-    return detail::in_time(
-        spanclock_wait_past(handle(), detail::to_c(time), detail::timeout_ns(timeout)));
+  [[nodiscard]] bool wait_past(Time time, detail::Timeout timeout) const {
+    return detail::in_time(spanclock_wait_past(handle(), detail::to_c(time), timeout.ns));
   }
-  [[nodiscard]] bool wait_ready(Duration timeout) const {
-    return detail::in_time(spanclock_wait_ready(handle(), detail::timeout_ns(timeout)));
+  [[nodiscard]] bool wait_ready(detail::Timeout timeout) const {
+    return detail::in_time(spanclock_wait_ready(handle(), timeout.ns));
   }
   // For event loops: zero if `time` is certainly past, or else how long to sleep and ask again.
   Duration until_past(Time time) const {
@@ -394,10 +404,9 @@ class Queue {
   // Gives up to `most` tags whose times are certainly past, lowest first, and returns how many. It
   // waits for the first, and returns 0 after the timeout.
   [[nodiscard]] std::size_t take(std::uint64_t* tags, std::size_t most,
-                                 Duration timeout = Duration::max()) const {
+                                 detail::Timeout timeout = Duration::max()) const {
     std::size_t count = 0;
-    detail::in_time(
-        spanclock_queue_take(handle(), tags, most, detail::timeout_ns(timeout), &count));
+    detail::in_time(spanclock_queue_take(handle(), tags, most, timeout.ns, &count));
     return count;
   }
   void cancel(std::uint64_t tag) const { detail::require(spanclock_queue_cancel(handle(), tag)); }
@@ -428,19 +437,19 @@ class RemoteClock {
   }
   explicit RemoteClock(const std::string& config) : RemoteClock(config.c_str()) {}
 
-  Span now(Duration timeout) const {
+  Span now(detail::Timeout timeout) const {
     spanclock_span span{};
-    detail::require(spanclock_remote_now(handle_.get(), detail::timeout_ns(timeout), &span));
+    detail::require(spanclock_remote_now(handle_.get(), timeout.ns, &span));
     return detail::from_c(span);
   }
-  Utc now_utc(Duration timeout) const {
+  Utc now_utc(detail::Timeout timeout) const {
     spanclock_utc utc{};
-    detail::require(spanclock_remote_now_utc(handle_.get(), detail::timeout_ns(timeout), &utc));
+    detail::require(spanclock_remote_now_utc(handle_.get(), timeout.ns, &utc));
     return detail::from_c(utc);
   }
-  Reading read(Duration timeout) const {
+  Reading read(detail::Timeout timeout) const {
     spanclock_reading reading{};
-    detail::require(spanclock_remote_read(handle_.get(), detail::timeout_ns(timeout), &reading));
+    detail::require(spanclock_remote_read(handle_.get(), timeout.ns, &reading));
     return detail::from_c(reading);
   }
 

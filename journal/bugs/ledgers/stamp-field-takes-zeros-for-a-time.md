@@ -11,4 +11,5 @@ starts at 0.
 
 **Cost.** None.
 
-**Test.** `tests/cases/ledgers/stamp_field_takes_zeros_for_a_time.py`, and `Command.TheZerosOfAFailedReadAreNoTime`.
+**Test.** `failed_read_is_proved_first.py`, from a second tester, beside
+`tests/cases/ledgers/stamp_field_takes_zeros_for_a_time.py`, and `Command.TheZerosOfAFailedReadAreNoTime`.

@@ -69,8 +69,11 @@ Stop usage_error(const CLI::App& app, const CLI::ParseError& error) {
 // An unset shell variable must not count as an option that was left out.
 // NOLINTNEXTLINE(misc-no-recursion): commands and groups of options nest three deep
 void reject_empty_values(const CLI::App& command) {
+  static const std::set<std::string> kMayNameNoField{"--timescale-field", "--host-field",
+                                                     "--id-field"};
   for (const CLI::Option* option : command.get_options()) {
-    if (std::ranges::count(option->results(), "") > 0 && !option->check_lname("timescale-field"))
+    if (std::ranges::count(option->results(), "") > 0 &&
+        !kMayNameNoField.contains(option->get_name()))
       throw CLI::ValidationError(option->get_name(), "its value is empty");
   }
   for (const CLI::App* part : command.get_subcommands({})) reject_empty_values(*part);
@@ -82,6 +85,8 @@ bool asks_for_change(const CLI::App& app) {
   const CLI::App& command = *chosen_command(app).first;
   if (command.get_name() == "hosts")
     return command.count("--forget") + command.count("--forget-silent") > 0;
+  // It must outlast its log, as a change does.
+  if (command.get_name() == "metrics") return command.count("--serve") > 0;
   return kChanging.contains(command.get_name());
 }
 

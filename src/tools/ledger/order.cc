@@ -404,7 +404,7 @@ Result<std::vector<Claim>> check_pairs(const Options& options,
                                        std::span<const Question> questions) {
   std::unordered_map<std::string_view, Sought> sought;
   sought.max_load_factor(0.125);  // so that most events meet an empty bucket
-  for (const auto& [first, second, asked_at] : questions) {
+  for (const auto& [first, second, asked_at, may_be_cut] : questions) {
     if (first == second)
       return fail("{}{} is given twice; name two events", asked_at, shown(first));
     sought.try_emplace(first);
@@ -414,13 +414,23 @@ Result<std::vector<Claim>> check_pairs(const Options& options,
   Input input(options.paths, names_for(By::file, options.names), std::move(doubts),
               options.progress);
   std::mutex mutex;  // guards the map's values
+  const Question* cut =
+      !questions.empty() && questions.back().may_be_cut ? &questions.back() : nullptr;
+  std::atomic<bool> has_longer_id = false;
   TRY(input.scan(options.threads, [&](unsigned /*worker*/, const Event& event) {
     if (const auto found = sought.find(event.id); found != sought.end()) {
       const std::scoped_lock lock(mutex);
       found->second.add(event);
     }
+    if (cut && !has_longer_id && event.id.starts_with(cut->second) && event.id != cut->second)
+      has_longer_id = true;
     return Result<>{};
   }));
+  if (cut && has_longer_id)
+    return fail(
+        "{}the file ends without a line break, so {} may be cut short. If the file is whole, add "
+        "one",
+        cut->asked_at, shown(cut->second));
   std::vector<Claim> claims;
   for (const Question& question : questions) {
     Claim claim = TRY(answer(question, sought[question.first], sought[question.second], input));

@@ -75,7 +75,8 @@ Result<std::vector<Question>> read_questions(const std::string& path) {
       has_header = true;
       continue;
     }
-    questions.push_back({std::string(ids[0]), std::string(ids[1]), std::move(at)});
+    questions.push_back({std::string(ids[0]), std::string(ids[1]), std::move(at),
+                         text.empty() && all.ends_with(ids[1])});
   }
   if (questions.empty()) return fail("{}: this has no pairs", source.name());
   return questions;

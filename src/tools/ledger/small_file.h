@@ -16,7 +16,8 @@ Result<std::string> read_small_file(const std::string& path);
 struct Question {
   std::string first;
   std::string second;
-  std::string asked_at;  // for the front of a message: "FILE:LINE: ", or empty
+  std::string asked_at;     // for the front of a message: "FILE:LINE: ", or empty
+  bool may_be_cut = false;  // the file ends in `second`, with no line break
 };
 
 // Two ids a row, as CSV or with spaces between them. A header of `first` and `second` is optional.
