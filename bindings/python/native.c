@@ -436,8 +436,18 @@ static Place present_place(const State* state) {
   return place;
 }
 
+static int unpacks(Place place) {
+  enum { kUnpackSequence = 92 };
+  PyObject* bytes = PyObject_GetAttrString((PyObject*)place.code, "co_code");
+  const int found = bytes != NULL && PyBytes_AsString(bytes)[place.instruction] == kUnpackSequence;
+  Py_XDECREF(bytes);
+  return found;
+}
+
 static int is_last_begun_in_its_place(PyObject* stamp) {
-  const Place here = present_place(last_begun.state);
+  Place here = present_place(last_begun.state);
+  /* Python 3.9 also runs handlers between unpacking a pair and storing it. */
+  if (here.instruction == last_begun.place.instruction + 2 && unpacks(here)) here.instruction -= 2;
   return here.instruction >= 0 && memcmp(&here, &last_begun.place, sizeof here) == 0 &&
          PyLong_AsLong(PyTuple_GetItem(stamp, 0)) == last_begun.id.time_ns;
 }

@@ -10,6 +10,11 @@ namespace {
 
 std::atomic<bool> stopped = false;
 
+// A second signal ends it at once, as it must if nobody takes the rest of the stream.
+void on_signal(int number) {
+  if (stopped.exchange(true)) std::_Exit(128 + number);
+}
+
 void print(const std::vector<stream::Event>& events) {
   for (const stream::Event& event : events)
     std::cout << event.id.text() << ',' << event.payload << '\n';
@@ -22,7 +27,7 @@ int main(int argc, char** argv) try {
   using namespace stream;
   if (argc != 3) throw std::invalid_argument("usage: stream_merger IP PORT");
   for (const int stop : {SIGINT, SIGTERM, SIGHUP}) {
-    const auto before = std::signal(stop, [](int) { stopped = true; });
+    const auto before = std::signal(stop, on_signal);
     if (stop == SIGHUP && before == SIG_IGN) std::signal(stop, SIG_IGN);  // under nohup
   }
   const spanclk::Clock clock;

@@ -13,6 +13,9 @@ Three simpler rules were weighed, and not tried. Ending every id that is freed i
 its text. Checking for signals at the end of `begin` only narrows the window. A wrapper in Python has the same window at
 its own return, before 3.11.
 
+A later tester found that Python 3.9 also runs handlers after it has unpacked the pair from `begin_span`. That instruction now
+counts as the same place (`python_3_9_signal_in_begin_span_stops_watermark.py`).
+
 **Cost.** Two attribute reads in each `begin`.
 
 **Test.** `tests/cases/library/python_signal_in_begin_stops_watermark.py`, and
