@@ -86,6 +86,10 @@ Twist anchor_shows(Duration after_cut) {
 }
 void no_other_clock(Scene& scene) { scene.stall.hosts.clocks = {}; }
 void lead_unrecorded(Scene& scene) { scene.stall.floor = {scene.last.era, kCut, kCut + 50s}; }
+void lead_carried_a_minute_short(Scene& scene) {
+  scene.stall.floor = {scene.last.era, kCut, kCut + 50s, 500ms, 200s};
+  scene.stall.carried = scene.stall.wall + 140s;
+}
 Twist other_disk_until(Duration after_cut) {
   return [=](Scene& scene) {
     scene.stall.floor = {scene.last.era, kCut + after_cut, kCut + after_cut + 50s, 500ms, 0ns};
@@ -185,6 +189,10 @@ TEST(Decide, FollowsTheTable) {
     {"that is waited out, and leaves no lead", 1h, 20s,
      {one_clock_at(1h + 30s), vouched(Word::hosts_gone, 12s)}, begins_at(1h + 20s)},
     {"one far clock only doubles the wait", 1h, 0s, {one_clock_at(9h)}, waits(2 * kWait + gain(1h))},
+    {"unless an operator is there to settle it", 1h, 0s, {one_clock_at(9h), no_host},
+     waits(8h - 1s + gain(1h))},
+    {"a slow clock has carried the lead", 1h, 0s, {lead_carried_a_minute_short, no_host},
+     waits(59s + gain(1h + 140s - 750ms))},
     {"three hosts are waited for", 1h, 0s, {hosts_clocks_at(9h)}, waits(kWait + 8h + gain(1h))},
     {"they date an era whose servers can't", 1h, kWait + 50s, {walls_in_1970, hosts_clocks_at(9h)},
      begins_at(9h)},

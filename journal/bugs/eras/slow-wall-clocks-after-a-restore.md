@@ -10,3 +10,10 @@ The plain word counts only beside such a clock. `--trust-wall-clocks` is again r
 **Cost.** Where most hosts' clocks are fast, the wait is longer by as much, unless the operator vouches for the servers'.
 
 **Tests.** `slow_wall_clocks_after_a_restore`, `trust_wall_clocks_on_init_disks`; the table in tests/recovery/decision_test.cc.
+
+**Two gaps in the first fix,** found by its tester, a model:
+
+- `one_slow_wall_clock_shortens_the_lead`: only the restored server was slow, so the furthest wall clock looked right, but the slow one carried the lead. Stamps went back 35 s.
+  The date itself is now compared too, with the other clocks plus the lead.
+- `two_hosts_cannot_show_slow_wall_clocks`: fewer than three hosts could only double the wait, so clocks an hour slow outlasted it. That limit lets a cluster come back by itself, so it
+  no longer applies once a word is given. With no word and under three hosts, it stays.

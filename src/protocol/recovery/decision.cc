@@ -102,12 +102,17 @@ class Outlook {
   }
 
   // Servers' wall clocks that are behind the others pass the last read so much later. Waiting for
-  // that leaves no lead if the others are the wrong ones, and too few of those can only double the
-  // wait. But a date that is below a known frame has surely gone back, and is of no use.
+  // that leaves no lead if the others are the wrong ones, and with no operator at hand, too few of
+  // those can only double the wait. But a date that is below a known frame has surely gone back,
+  // and is of no use.
   void heed(const OtherClocks& others, Duration lead) {
     if (date_ >= newest_) {
       const Duration most = wait_after(era_, hold_) + std::max(others.agreed - date_, 0ns);
-      behind_ = std::clamp(others.usual - stall_->wall, 0ns, most);
+      // A lead is carried by the clocks of the servers that recorded it, which may be the slow
+      // ones.
+      behind_ = std::max(
+          {others.usual - stall_->wall, others.usual + lead - carried_excess(era_) - date_, 0ns});
+      if (!stall_->vouched) behind_ = std::min(behind_, most);
     } else if (others.agreed != ClusterTime{}) {
       bound_ = std::max(bound_, others.agreed + lead);
     }
