@@ -108,6 +108,66 @@ TEST(Windows, AnswersThatAreTooWideToShowAJumpDoNotPutOffItsWindow) {
   }
 }
 
+// The servers' spans widen at the drift bound, as the host's does.
+void run_unsteered(Site& site, Duration length) {
+  constexpr Duration kStep = 1ms;
+  const Duration drift = aged({}, kStep, kStep, kEra.rates()).half_width();
+  for (; length > 0ns; length -= kStep) {
+    for (FakeServer& server : site.servers) server.half_width += drift;
+    site.run(kStep);
+  }
+}
+
+TEST(Windows, AnswersThatWidenWithTheSpanStillTestIt) {
+  for (const double ppm : {-80, 0, 80}) {
+    for (const Duration jitter : {0us, 500us}) {
+      Site site(3, 1);
+      FakeHost& host = site.hosts[0];
+      site.set_rate(host, ppm);
+      host.jitter = jitter;
+      site.run(10s);
+      for (FakeServer& server : site.servers) server.half_width += 50us;
+      for (int turn = 0; turn < 5; ++turn) {
+        const auto tested = host.agent.report().tested;
+        run_unsteered(site, 4s);
+        EXPECT_GT(host.agent.report().tested, tested)
+            << ppm << " " << jitter.count() << " " << turn;
+      }
+    }
+  }
+}
+
+TEST(Windows, AndOneThatAStepOfTheWallClockSetAside) {
+  Site site(3, 1);
+  FakeHost& host = site.hosts[0];
+  site.set_rate(host, 80);
+  for (FakeServer& server : site.servers) server.half_width += 200us;
+  run_unsteered(site, 4s);
+  host.wall_steps = kFreeze;
+  site.wake(host);
+  run_unsteered(site, 1ms);
+  ASSERT_TRUE(host.agent.report().untested);
+  run_unsteered(site, 4s);
+  EXPECT_FALSE(host.agent.report().untested);
+}
+
+TEST(Windows, AJumpThatWideAnswersHoldIsNotTakenForTestedWhileReadsAreWrong) {
+  for (const Duration jump : {-3ms, 3ms}) {
+    Site site(3, 1);
+    FakeHost& host = site.hosts[0];
+    for (FakeServer& server : site.servers) {
+      ++server.oscillator;
+      server.half_width = 4ms;
+    }
+    host.offset += jump;
+    const auto tested = host.agent.report().tested;
+    while (site.span(host).value().half_width() < 3ms) {
+      ASSERT_EQ(host.agent.report().tested, tested) << jump.count();
+      run_unsteered(site, 100ms);
+    }
+  }
+}
+
 TEST(Windows, ARestartHidesNoFreezeThatOnlyANarrowerScopeShows) {
   for (const Duration freeze : {0ms, 2ms}) {
     World world;

@@ -10,6 +10,10 @@
 
 namespace sc {
 
+// Whether `news` comes close enough to both edges of `own` to test it. The last test was at
+// `since`.
+bool matches(const Estimate& news, const Estimate& own, LocalTime since, const Rates& rates);
+
 struct KeptSpan {
   ScopeId id = 0;
   std::optional<Estimate> held;
@@ -18,6 +22,7 @@ struct KeptSpan {
   // Servers that rebooted regain their width at once from its old basis.
   std::optional<Estimate> before_outage;
   std::array<LocalTime, 2> bettered{};  // when each edge last was
+  LocalTime matched;                    // when news last came close to both edges
   uint8_t sliding_rounds = 0;           // left, in which it slides toward the news
   std::optional<Trail> trail;           // that came with the last news
 
@@ -26,6 +31,8 @@ struct KeptSpan {
   bool take(const Agreed& agreed, Scope scope, bool on_probation, const Rates& rates);
   // One server's answer, with others' best edges. False if that hints at a wrong clock.
   bool add(const Agreed& agreed, Scope scope, const Rates& rates);
+  // When news last tested both edges, by bettering or matching them.
+  LocalTime tested() const;
   // The counter may have stood still for so long.
   void raise(Duration lost);
   // Before news is taken, which is from another site if `away`. `needed` is when a server last
