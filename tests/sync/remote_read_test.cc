@@ -333,7 +333,10 @@ class StaleSeed : public Remote {
 
 TEST_F(StaleSeed, IsNotBelievedAloneWhileOthersAnswer) {
   error = 2s;
-  EXPECT_FALSE(read().value().unmasked);
+  for (int n = 0; n < 20; ++n) {  // each reader asks in an order of its own
+    open("a");
+    EXPECT_FALSE(read().value().unmasked);
+  }
 }
 
 TEST_F(StaleSeed, DeniesNoScopeWhileOthersAnswer) {

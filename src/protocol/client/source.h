@@ -45,7 +45,6 @@ struct Source {
   Verdict verdict = Verdict::unasked;
   bool steered = false;      // its last answer derived from a recent frame
   bool needs_hosts = false;  // it gets no frames or lacks a change, and hosts may know better
-  bool offers_follow_up = false;
   bool stray = false;           // as in its last receipt
   Scope lead = Scope::cluster;  // the scope that its widths are of
   uint8_t scopes = 0;           // in how many it was readable, where each has its own steerer
