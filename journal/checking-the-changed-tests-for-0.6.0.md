@@ -1,6 +1,6 @@
 # Checking the changed tests for 0.6.0
 
-A model read each test, case, planted bug and model that was changed or deleted since 0.5.0, and compared each new case with the
+A model read each test, case, planted bug and model that was changed or deleted from 0.5.0 to c292474d, and compared each new case with the
 script that first showed its bug. It had written none of them. It read them, and did not run them. Its own changes, to the tests of
 `order`, the library and the stream, are not covered here. Of helpers that moved to `tests/cases/kit`, it compared only two.
 
@@ -27,8 +27,8 @@ script that first showed its bug. It had written none of them. It read them, and
 | Fixtures give a host a span or an id; a simulated agent sees no steps while paused. | Closer to the real programs. |
 | Planted bugs have new anchors. | Each plants the same fault, for the same test. |
 | The upgrade test tries a higher level only if the releases offer different ones. | That still runs from 0.4.0, and there are three runs for one. |
-| An open case must fail in the way that `open.toml` names. | Stricter. Eight left the list unchanged. The two that joined are new. |
+| An open case must fail in the way that `open.toml` names. | Stricter. Nine left the list unchanged. The two that joined are new. |
 | Version numbers, samples of 0.5.0, shared code, and additions to the models. | No check is lost. |
-| The other new cases. | 90 equal their scripts but for imports and comments. The rest differ in wording, shared code or scene setting, and two no longer pass on an error. |
+| The other new cases. | Over 90 equal their scripts but for imports and comments. The rest differ in wording, shared code or scene setting, and two no longer pass on an error. |
 
 No judge and no existing scenario changed.
