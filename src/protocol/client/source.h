@@ -43,8 +43,8 @@ struct Source {
   uint8_t place = 0;                 // in the directory, whose order is this host's own
   uint8_t misses = 0;                // requests in a row that gave no time
   Verdict verdict = Verdict::unasked;
-  bool steered = false;      // its last answer derived from a recent frame
-  bool needs_hosts = false;  // it gets no frames or lacks a change, and hosts may know better
+  bool steered = false;         // its last answer derived from a recent frame
+  bool needs_hosts = false;     // it gets no frames or lacks a change, and hosts may know better
   bool stray = false;           // as in its last receipt
   Scope lead = Scope::cluster;  // the scope that its widths are of
   uint8_t scopes = 0;           // in how many it was readable, where each has its own steerer

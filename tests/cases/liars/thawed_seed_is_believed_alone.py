@@ -19,7 +19,9 @@ with Net([3], hosts=[3], burst=1, remote=False, flags=["--unmasked-site", "a"]) 
         words = ["now", "--remote", "--json", "--config", w.D / "c/hosts/a/remote.toml"]
         earlier = w.now("ha1")
         run = sp.run([B + "spanclock", *words], capture_output=True, text=True)
-        return 0 if run.returncode else (earlier[0] - json.loads(run.stdout)["latest_ns"]) / MS
+        if run.returncode or not earlier:
+            return 0
+        return (earlier[0] - json.loads(run.stdout)["latest_ns"]) / MS
 
     w.up()
     if "control" in sys.argv:
