@@ -14,6 +14,7 @@ class Floors : public testing::Test, public World {
  public:
   Floors() : World({.members = 3}) {
     proposing = false;
+    strays = size();  // so the history, which knows only payloads of its own, judges none
     EXPECT_TRUE(run_until([&] { return steerer().has_value(); }));
     run(1s);
     for (Index n = 0; n < size(); ++n) power_off(n);
@@ -43,6 +44,22 @@ class Floors : public testing::Test, public World {
  private:
   quorum::DiskRecord blank_;
 };
+
+TEST(WallEstimates, AStepEitherWayIsSavedAtOnce) {
+  quorum::Store store(ServerSetup{}, 1);
+  const auto is_saved = [&](Duration step) {
+    store.set_wall_estimate(
+        {Settings{}.era(1), {kToday, kToday}, kToday.time_since_epoch() + step});
+    Actions out;
+    store.flush({}, out);
+    if (out.save) store.on_saved(out.save->serial, /*succeeded=*/true, {});
+    return out.save.has_value();
+  };
+  EXPECT_TRUE(is_saved(0s));
+  EXPECT_FALSE(is_saved(1ms));
+  EXPECT_TRUE(is_saved(-30s));
+  EXPECT_TRUE(is_saved(30s));
+}
 
 TEST_F(Floors, ALeadOutlivesTheOnlyServerThatHadIt) {
   start_on({disk_at(kYesterday, 1111s), std::nullopt, std::nullopt});
