@@ -7,6 +7,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A backup that missed a longer takeover sent stamps back](eras/backup-misses-longer-takeover.md)
 - [A restored backup sent stamps back](eras/backup-misses-waited-eras.md)
 - [Reads resumed, wrong, once clocks that had gone back caught up](eras/clocks-back-reads-resume-wrong.md)
+- [`cluster up` vouched for a wall clock that had gone back](eras/cluster-up-vouches-for-a-slow-wall-clock.md)
 - [An era began below old stamps, beside a wall clock that was hours ahead](eras/era-from-a-backup-beside-a-far-wall-clock.md)
 - [A host rejected a restored cluster for good](eras/host-rejects-the-era-after-a-restore.md)
 - [Hosts that couldn't read asked every site through the wait for an era](eras/hosts-flood-servers-that-wait-for-an-era.md)
@@ -198,6 +199,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`order --pair` still judged a cut stamp](ledgers/pair-judges-cut-stamp.md)
 - [`--pair` refused a stamp in a site's scope beside the site's span](ledgers/pair-refuses-stamp-in-sites-scope.md)
 - [An empty value counted as an option that was left out](ledgers/pair-with-empty-id-exits-before.md)
+- [`--pairs` answered a question that was cut short](ledgers/pairs-answers-a-cut-question.md)
 - [A ledger with an unlisted event was proved](ledgers/references-trust-a-list-with-a-gap.md)
 - [A file that was written anew during the check was proved](ledgers/replaced-ledger-is-proved.md)
 - [`order --stamp-field` related the stamps of two sites](ledgers/stamp-field-relates-two-sites.md)
@@ -218,6 +220,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Cancelling a thread in a remote read ended the process](library/cancelled-thread-aborts-process.md)
 - [A forked child's queue closed the child's own file](library/childs-queue-closes-its-file.md)
 - [C++ errors from another shared library weren't recognised](library/cpp-error-code-across-libraries.md)
+- [A C++ timeout of `seconds::max()` ran out at once](library/cpp-longest-timeout-runs-out-at-once.md)
 - [A cut page ends a reader that blocks SIGBUS](library/cut-page-ends-masked-reader.md)
 - [A page that was cut short gave a span in 1970, or ended the reader](library/cut-page-gives-wrong-span.md)
 - [A watchdog stayed on a deleted page, and missed doubtful windows](library/doubtful-misses-a-new-page.md)
@@ -231,6 +234,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [The jar could be loaded only six times in one JVM](library/java-redeploys-run-out-of-static-tls.md)
 - [Virtual threads used up Java's direct memory](library/java-virtual-threads-direct-memory.md)
 - [Java's writer stayed locked after a stack overflow](library/java-writer-hangs-after-stack-overflow.md)
+- [A merger whose reader had stalled ignored every signal](library/merger-with-stalled-reader-ignores-sigterm.md)
 - [A jump of the merger's clocks shut out sound writers](library/mergers-jump-shuts-out-sound-writers.md)
 - [Any local user could make a restarted agent blank its page](library/page-read-lock.md)
 - [pip packed the old library after a change under `src/`](library/pip-from-a-checkout-keeps-the-old-library.md)
@@ -317,6 +321,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`status --check` passed beside a wide host](monitoring/check-passes-wide-host.md)
 - [A cut link silenced the alerts on a site's hosts](monitoring/cut-link-silences-a-sites-host-alerts.md)
 - [One restart dropped dead hosts from the list](monitoring/dead-host-lost-with-one-server.md)
+- [The exporter ended when its log was full](monitoring/exporter-ends-when-its-log-is-full.md)
 - [No change was confirmed from 500 ms away](monitoring/far-operator-confirms-nothing.md)
 - [Commands took a far site for silent](monitoring/far-site-counts-as-silent.md)
 - [A far `status` called a healthy site lost](monitoring/far-status-calls-site-lost.md)
@@ -668,6 +673,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 ## windows
 
 - [An agent that dies between two writes hides a freeze](windows/aborted-agent-lists-a-freeze-as-clear.md)
+- [`doubtful` times out while nobody steers](windows/doubtful-hangs-while-nobody-steers.md)
 - [A freeze across a new era got no window](windows/freeze-across-an-era-no-window.md)
 - [A freeze that a step of the wall clock ended got no window](windows/freeze-then-wall-step-no-window.md)
 - [Clocks that jumped forward and back got a window that missed every wrong span](windows/jump-and-back-ends-window-early.md)

@@ -1,0 +1,39 @@
+"""Right: after a long power cut `recover --no-host-survived` begins an era soon, and one server's
+bad clock is outvoted (C42, C20). Release 0.5.0 is right (argument `0.5.0`).
+Trigger: one of three servers is down for a while, and another's wall clock is a day slow. All then
+lose power for an hour, and all come back, on their own disks and with right wall clocks. In the
+control no clock was slow."""
+
+import sys
+import time
+from pathlib import Path
+
+from world import World, until, verdict
+
+S, H, HOUR = ["s1", "s2", "s3"], ["h1", "h2", "h3"], 3600 * 10**9
+SLOW = 0 if "control" in sys.argv else 24 * HOUR
+with World() as w:
+
+    def power_on():
+        w.start(*S)
+        for h in H:
+            w.host(h, "east")
+        until(lambda: w.status().get("steerer"), 20, "no steerer")
+
+    if "0.5.0" in sys.argv:
+        w.bin = Path("build-ci/0.5.0/build/bin").resolve()
+    w.software_clocks()
+    w.init(dict.fromkeys(S, "east"))
+    power_on()
+    w.healthy()
+    w.power_off("s3")
+    w.jump("s2", wall=-SLOW)
+    time.sleep(3)
+    w.power_off(*S, *H)
+    w.jump("s2", wall=SLOW)
+    for name in S + H:
+        w.jump(name, counters=HOUR, wall=HOUR)
+    power_on()
+    code = w.admin("recover", "--yes", "--no-host-survived").returncode
+    reads = until(lambda: all(map(w.now, H)), 10)
+    verdict(not reads, f"recover exits {code}; waits: {w.status()['waits']}")
