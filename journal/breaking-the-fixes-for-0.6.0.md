@@ -24,6 +24,7 @@ The fixes behind the new ones stay, since each closed a loss or a wrong answer, 
 - Spare sockets may fill a slow link's queue, and crowd out heartbeats.
 - When a site of one server loses its steerer, a few remote reads with a timeout of 50 ms fail.
 - Repeated packets of `recover` each extend its ticket by 3 s, and a `recover` that a far wall clock had blocked began an era 15 s after it ended.
+- Of 2,000 fresh seeds, two fail that pass on 0.5.0, and neither was traced: 613000638 on width, and 613001316 on refused reads.
 - At level 4, constant changes of members widened a site's scope to 58 ms in six minutes.
 - `utc convert` may use another era's entry after an outage of under 5 s.
 
