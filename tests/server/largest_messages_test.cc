@@ -102,7 +102,8 @@ Roster largest_roster(size_t length) {
 TEST(LargestMessages, ARosterIsRefusedOrCanBeFetchedEvenAfterARecoveryOnOneServer) {
   for (const size_t length : {32, 40, 48, 63}) {
     const Roster roster = largest_roster(length);
-    if (const auto sound = validate(roster); !sound) {
+    ASSERT_TRUE(validate(roster));
+    if (const auto sound = check_scope_room({}, {}, roster); !sound) {
       EXPECT_GT(length, 32) << sound.error();
       continue;
     }
