@@ -50,6 +50,8 @@ could have seen it whole. Now any two within 2 s become one, with the largest ju
 
 ## Why a lost list can hide a jump
 
+Most of this [has since been mended](bugs/windows/lost-list-hides-a-jump.md) by a file on disk.
+
 "A list that may be incomplete proves nothing" can't be had from stamps and lists alone. Take two runs in which a host loses power at 1 s, is
 back at 2 s, and gives its list at 8 s. The ledger has one event of that host, stamped 6.5 s, and one of a sound host, stamped 0.6 s.
 

@@ -71,7 +71,8 @@ class Pack : public SlotKeeper {
   }
 
   Result<> start(size_t index) override {
-    return load_agent_config(config_file(index)).and_then(AgentDriver::open).map([&](auto driver) {
+    const auto open = [](const AgentConfig& config) { return AgentDriver::open(config); };
+    return load_agent_config(config_file(index)).and_then(open).map([&](auto driver) {
       agents_[index].driver = std::move(driver);
       slot(index).process = getpid();
     });

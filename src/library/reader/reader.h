@@ -62,7 +62,7 @@ class Reader {
  private:
   // A slot this old, or a refusal, may mean that the page was deleted and made anew. The reader
   // then looks, but no more often than this.
-  static constexpr Duration kIdle = 1s;
+  static constexpr Duration kIdle = kReadersFollowIn;
 
   using Look = Twin<SlotRecord>::Look;
 

@@ -19,6 +19,8 @@
 namespace sc {
 
 inline constexpr const char* kDefaultPage = "/run/spanclock/page";
+// So long after a page is made anew, programs may still read the one that it replaced.
+inline constexpr Duration kReadersFollowIn = 1s;
 // The agent's notes: its diagnostics, in its own encoding.
 inline constexpr size_t kLargestNotes = 1312;
 // What the agent leaves for its successor alone. Zeros until one has written it.

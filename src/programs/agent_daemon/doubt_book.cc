@@ -16,6 +16,11 @@ std::optional<ClusterTime> tested_until(const Slot& slot, Scope scope, const Age
          kReadMargin;
 }
 
+ClusterTime highest_read(const Slot& slot, Duration age) {
+  const auto [earliest, latest] = slot.estimate.span;
+  return std::min(latest, earliest + 2 * slot.era.refuse) + slot.per_tick.most(age) + kReadMargin;
+}
+
 DoubtBook::DoubtBook(DoubtList list, const DoubtfulWindow& latest,
                      std::optional<ClusterTime> tested_until)
     : list_(std::move(list)), inherited_(latest), tested_until_(tested_until) {
@@ -40,11 +45,22 @@ DoubtBook DoubtBook::in_scope(Scope scope) const {
   return book;
 }
 
+std::optional<Span> DoubtBook::windows_after(ClusterTime time, Scope scope) const {
+  const auto first = std::ranges::lower_bound(list_.windows, time, {}, &Span::latest);
+  if (first == list_.windows.end()) return std::nullopt;
+  const DoubtfulWindow all = sc::in_scope({1, first->earliest, list_.windows.back().latest}, scope);
+  return Span{all.from, all.to};
+}
+
 void DoubtBook::note_reads(const Slot& slot, LocalTime now) {
   if (slot.era.id == 0) return;
   const Duration age = std::clamp(now - slot.estimate.as_of, 0ns, slot.era.readable_for());
-  highest_read_ =
-      std::max(highest_read_, slot.estimate.span.latest + slot.per_tick.most(age) + kReadMargin);
+  highest_read_ = std::max(highest_read_, highest_read(slot, age));
+  era_ = slot.era.id;
+}
+
+void DoubtBook::enter(const Era& era) {
+  if (era_ != 0 && era.id != 0 && era.id != era_) begin_gap();
 }
 
 // No sync can test the reads that were made by a span which is lost, and memory that was restored

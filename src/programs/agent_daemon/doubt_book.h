@@ -12,6 +12,9 @@ namespace sc {
 // Syncs have tested the reads of a scope before this, by its slot and the agent's report.
 std::optional<ClusterTime> tested_until(const Slot& slot, Scope scope, const AgentReport& report);
 
+// No read by that slot passes this, up to that age.
+ClusterTime highest_read(const Slot& slot, Duration age);
+
 class DoubtBook {
  public:
   DoubtBook() = default;
@@ -25,8 +28,16 @@ class DoubtBook {
   // Of the cluster's book: that of a scope which the cluster's steerer has pinned so far.
   DoubtBook in_scope(Scope scope) const;
 
+  // It knows nothing of any earlier reads.
+  bool begins_anew() const { return !list_.complete_since && !tested_until_; }
+  // Covers all windows that end after that time. The cluster's book can give it for any `scope`.
+  std::optional<Span> windows_after(ClusterTime time, Scope scope = Scope::cluster) const;
+
+  void add(const Span& window) { list_.add(window); }
   // Before a slot is replaced, at `now`.
   void note_reads(const Slot& slot, LocalTime now);
+  // After that, with the new slot's era. No sync can test the reads of another.
+  void enter(const Era& era);
   // A break of the clocks has taken the span, or the host has left the scope.
   void begin_gap();
   // Before each slot. `span` is that slot's, and `tested` its `tested_until`.
@@ -44,6 +55,7 @@ class DoubtBook {
   DoubtfulWindow inherited_;
   std::optional<ClusterTime> tested_until_;
   ClusterTime highest_read_;  // that programs may have had, right or wrong
+  uint64_t era_ = 0;          // of the last reads
   std::optional<Gap> gap_;    // until there is a span again
 };
 

@@ -14,6 +14,7 @@
 #include "programs/agent_daemon/card_keeper.h"
 #include "programs/agent_daemon/doubt_book.h"
 #include "programs/agent_daemon/port_watch.h"
+#include "programs/agent_daemon/reach_file.h"
 #include "protocol/agent/agent.h"
 
 namespace sc {
@@ -21,7 +22,8 @@ namespace sc {
 class AgentDriver {
  public:
   // The first timer is due at once.
-  static Result<std::unique_ptr<AgentDriver>> open(const AgentConfig& config);
+  static Result<std::unique_ptr<AgentDriver>> open(const AgentConfig& config,
+                                                   const Path& data_dir = {});
 
   // Takes up new keys, seeds and poll. After an error the old ones stay.
   Result<> reload(const AgentConfig& config, HostKeys keys);
@@ -54,10 +56,12 @@ class AgentDriver {
   void set_seeds();
   void step(bool receive);
   void watch_steps(const Clock::Reading& reading);
+  void note_absence(Duration length, LocalTime now);
   Instant read_clock();
   bool receive_batch(Outbox& out);
   std::span<const Scope> steered() const { return steered_scopes(published_.memory.own_scopes); }
   DoubtfulWindow publish_doubts(const AgentReport& report, const PageScopes& scopes, Scope scope);
+  void save_reach(const AgentReport& report);
   void write_notes(const AgentReport& report);
   void publish_slot(const AgentReport& report);
   void take(const Published& fresh, const AgentReport& report);
@@ -90,6 +94,10 @@ class AgentDriver {
   uint64_t next_page_check_ = 0;  // in rounds
   bool own_slots_ = false;        // those on the page are this cluster's
   Duration nap_{};
+  ReachFile reach_;
+  // The absences of this process that no sync has followed, each of which may have been a jump.
+  Duration unseen_{};
+  LocalTime returned_;  // from the last
 };
 
 }  // namespace sc

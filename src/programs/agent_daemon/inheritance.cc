@@ -48,10 +48,11 @@ bool shows_own_scopes(const PageContents& left, const HostMemory& memory) {
 
 DoubtBook book_in(const PageContents& left, Scope scope, const AgentReport& report, uint64_t boot) {
   const Slot& slot = left.slots[scope].slot;
-  DoubtList list = left.doubts[scope];
+  const DoubtList& list = left.doubts[scope];
   // A page that outlived a reboot may have lost its last writes.
-  if (left.slot.baseline.reading.markers.boot != boot) list.complete_since.reset();
-  return {std::move(list), slot.doubtful, tested_until(slot, scope, report)};
+  if (left.slot.baseline.reading.markers.boot != boot)
+    return {{.windows = list.windows}, slot.doubtful, std::nullopt};
+  return {list, slot.doubtful, tested_until(slot, scope, report)};
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ Usage: spanclock-agent [OPTIONS]
   --page FILE
   --listen ADDRESS:PORT   what to bind; port 0 takes any
   --software-clock FILE   for tests: run on this software clock
+  --data-dir FOLDER       for what must outlast a reboot; default: `data` beside the file
   --version
   --help
 
@@ -46,17 +47,19 @@ struct Options {
   std::optional<std::string> page;
   std::optional<Address> listen;
   std::optional<std::string> software_clock;
+  Path data_dir;
   std::optional<std::string> print;  // and do nothing else
 };
 
 Result<Options> parse_options(int argc, char** argv) {
-  static constexpr std::array<option, 9> kOptions{
+  static constexpr std::array<option, 10> kOptions{
       {{"config", required_argument, nullptr, 'c'},
        {"site", required_argument, nullptr, 's'},
        {"name", required_argument, nullptr, 'n'},
        {"page", required_argument, nullptr, 'p'},
        {"listen", required_argument, nullptr, 'l'},
        {"software-clock", required_argument, nullptr, 'k'},
+       {"data-dir", required_argument, nullptr, 'd'},
        {"version", no_argument, nullptr, 'v'},
        {"help", no_argument, nullptr, 'h'},
        {}}};
@@ -80,6 +83,9 @@ Result<Options> parse_options(int argc, char** argv) {
       case 'k':
         options.software_clock = optarg;
         break;
+      case 'd':
+        options.data_dir = optarg;
+        break;
       case 'v':
         options.print = "spanclock-agent " SPANCLOCK_VERSION "\n";
         break;
@@ -102,6 +108,7 @@ Result<Options> parse_options(int argc, char** argv) {
   if (options.name && options.name->size() > kLongestName)
     return fail("--name takes up to {} bytes", kLongestName);
   if (optind < argc) return fail("unexpected '{}'; a file goes after --config", words[optind]);
+  if (options.data_dir.empty()) options.data_dir = Path(options.config).parent_path() / "data";
   return options;
 }
 
@@ -185,7 +192,7 @@ int run(int argc, char** argv) {
   const auto files = read_files(*options);
   if (!files) return complain(files.error(), kBadInput);
   const AgentConfig& config = files->config;
-  const auto driver = AgentDriver::open(config);
+  const auto driver = AgentDriver::open(config, options->data_dir);
   if (!driver) return complain(driver.error(), kFailed);
   const ServerConfig usual_server;
   const auto feeds =

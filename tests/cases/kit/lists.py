@@ -7,6 +7,7 @@ import time
 from world import World, until
 
 BEFORE, UNPROVED = 0, 3
+BOOT, SUSPENDED = 8, 9  # words of a software clock
 SERVERS = ["s1", "s2", "s3"]
 
 
@@ -47,10 +48,19 @@ class Ledger:
 
     def mark_suspend(self) -> None:
         """Adds a second to the time that "jumpy" has spent in suspend."""
+        self.add_to_marker(SUSPENDED, 10**9)
+
+    def reboot(self) -> None:
+        self.world.power_off("jumpy")
+        self.add_to_marker(BOOT, 1)
+        self.world.cuts.clear()
+        self.world.host("jumpy", "east")
+
+    def add_to_marker(self, marker: int, amount: int) -> None:
         words, at = self.world.clock_file, 8 + 32 * self.world.number("jumpy")
         old, new = (at + 8 + 12 * ((words[at] + n) & 1) for n in (0, 1))
         words[new : new + 12] = words[old : old + 12]
-        words[new + 9] += 10**9
+        words[new + marker] += amount
         words[at] += 1
 
     def await_window(self) -> None:

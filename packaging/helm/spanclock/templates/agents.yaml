@@ -26,10 +26,10 @@ spec:
       tolerations: {{ toJson $.Values.agent.tolerations }}
       priorityClassName: {{ quote $.Values.agent.priorityClassName }}
       initContainers:
-        # The kubelet makes the folder for root.
+        # The kubelet makes the folders for root.
         - name: page-folder
           {{- include "spanclock.image" $ | nindent 10 }}
-          command: [chown, "7340:7340", /run/spanclock]
+          command: [chown, "7340:7340", /run/spanclock, /var/lib/spanclock-agent]
           resources: {{ toJson $.Values.agent.resources }}
           securityContext:
             runAsUser: 0
@@ -39,10 +39,11 @@ spec:
             capabilities: {drop: [ALL], add: [CHOWN]}
           volumeMounts:
             - {name: page, mountPath: /run/spanclock}
+            - {name: data, mountPath: /var/lib/spanclock-agent}
       containers:
         - name: agent
           {{- include "spanclock.container" $ | nindent 10 }}
-          command: [spanclock-agent, --name, $(NODE)]
+          command: [spanclock-agent, --name, $(NODE), --data-dir, /var/lib/spanclock-agent]
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
           # Either scope, so that a site can replace its agents while it is cut off or its servers are down.
@@ -55,6 +56,7 @@ spec:
           volumeMounts:
             - {name: config, mountPath: /etc/spanclock, readOnly: true}
             - {name: page, mountPath: /run/spanclock}
+            - {name: data, mountPath: /var/lib/spanclock-agent}
       volumes:
         - name: config
           projected:
@@ -69,4 +71,6 @@ spec:
         # Applications keep the page mapped, so it must outlive this pod.
         - name: page
           hostPath: {path: {{ quote $.Values.agent.pageFolder }}, type: DirectoryOrCreate}
+        - name: data
+          hostPath: {path: "/var/lib/spanclock-agent/{{ $.Release.Namespace }}/{{ $.Release.Name }}", type: DirectoryOrCreate}
 {{- end }}

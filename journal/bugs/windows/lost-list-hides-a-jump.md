@@ -1,0 +1,26 @@
+# A lost list hides a jump forward
+
+Found by a tester of the hosts' fixes, a model (K28). Another saw it in 3 of 120 random sequences, with a lost page and no reboot.
+
+A host jumped 6 s ahead, stamped an event, and lost power. Its next list gave the stamp's time as clear, and `order` proved a false order.
+All that the host knew of its jump had been on the page.
+
+**Rule.** A list that begins anew begins with a window over all that earlier reads may have reached. The agent keeps that in a file (`Reach`):
+
+| evidence | shows a jump that |
+| --- | --- |
+| its windows that end in the future | a sync found |
+| its absences of over 0.4 s since the last test | no sync found. To the agent, a jump forward looks like a pause |
+| a span and its counter, at most a minute old | no agent saw, if the boot is the same |
+
+**Cost.** One small write a minute, on a thread of its own, and a synced one after a jump or a pause. The unit and the chart have a new folder.
+A sound host whose agent is paused, and that reboots before its next sync, doubts as long a time after the reboot, up to 18 minutes from that sync.
+
+**A failed form.** At first, every page that was lost within a boot gave a window, from the stored span to a second past the new one. That needed no limit on the jump's size.
+But on a sound host it voided up to ten minutes of a saved list's clear time, and `earlier_windows_are_lost` and `last_release_keeps_no_list` failed.
+
+**What stays open.** The agent is dead, or the power goes before its write. In one run the clocks then jump 3 s ahead, a program stamps an event, and the host reboots. In the other nothing jumps, the host reboots,
+and the program stamps that event 3 s later. Disk, clocks, lists and ledger are the same. A host that doubted every such reboot would void the 17 minutes after its last sync, each time.
+The same holds for a machine that is resumed from an older image of its memory and disk (K133). Only a boot id in each of the application's records would end it.
+
+Tests: `lost_list_hides_a_jump`, `reboot_hides_a_jump`, `lost_page_hides_a_jump` and `Reach*`. `reboot_hides_a_jump_that_no_agent_saw` is expected to fail.

@@ -1,0 +1,91 @@
+#include "programs/agent_daemon/reach_file.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/wire/codec.h"
+#include "platform/os/log.h"
+#include "platform/page/page.h"
+#include "programs/agent_daemon/doubt_book.h"
+
+namespace sc {
+namespace {
+
+constexpr Duration kRetry = 10s;
+constexpr Duration kPatience = 2s;  // a disk that hangs must not keep the host from syncing
+
+}  // namespace
+
+std::optional<Span> Reach::into(const Span& first, uint64_t present_boot, LocalTime now) const {
+  const Duration oldest = kRenewal + era.readable_for();
+  const auto edge_after = [&](Duration age) {
+    return highest_read(Slot({}, era, estimate), std::clamp(age, 0ns, oldest));
+  };
+  Span wrong = hull({tested, tested}, window.value_or(Span{tested, tested}));
+  if (unseen > 0ns)
+    wrong.latest = std::max(wrong.latest, std::min(first.latest + unseen, edge_after(oldest)));
+  // Within a boot, the counter still shows a jump that no agent saw, unless drift could explain it.
+  if (boot == present_boot && estimate.at(now, era.rates()).earliest > first.latest)
+    wrong.latest = std::max(wrong.latest, edge_after(now + kReadersFollowIn - estimate.as_of));
+  return wrong.latest >= first.earliest ? std::optional{wrong} : std::nullopt;
+}
+
+bool Reach::stands_for(const Reach& later) const {
+  return oscillator == later.oscillator && era == later.era && unseen == later.unseen &&
+         (!later.window || window == later.window) &&
+         later.estimate.as_of - estimate.as_of < kRenewal;
+}
+
+bool Reach::valid() const {
+  const auto sane = [](ClusterTime time) { return reasonable(Span{time, time}); };
+  return era.valid() && reasonable(estimate.span) && sane(tested) &&
+         estimate.as_of >= LocalTime{-kLargestTicks} &&
+         estimate.as_of <= LocalTime{kLargestTicks} && unseen >= 0ns && unseen <= kLongestElapsed &&
+         (!window || (sane(window->earliest) && sane(window->latest)));
+}
+
+ReachFile::ReachFile(Path path, ClusterId cluster)
+    : path_(std::move(path)), stored_{.cluster = cluster} {
+  if (path_.empty()) return;
+  Background<Result<std::optional<Bytes>>> reading;
+  reading.start([file = path_] { return read_file_if_present(file); });
+  const auto read = reading.collect(kPatience);
+  const Bytes bytes = read ? read->value_or(std::nullopt).value_or(Bytes{}) : Bytes{};
+  if (const auto left = decode<Stored>(bytes)) {
+    if (left->cluster == cluster) stored_ = *left;
+  } else if (!read || !*read || !bytes.empty()) {
+    log(Level::warning, "cannot read {}, so the list of doubtful windows may miss an earlier jump",
+        path_.native());
+  }
+}
+
+void ReachFile::note(Scope scope, const Reach& reach) {
+  auto& stored = stored_.scopes[scope];
+  if (std::exchange(noted_[scope], true) && stored && stored->stands_for(reach)) return;
+  stored = reach;
+  unsaved_ = !path_.empty();
+}
+
+void ReachFile::save(LocalTime now) {
+  if (const auto written = writing_.collect()) {
+    if (!*written && !failed_)
+      log(Level::warning,
+          "{}; until --data-dir is writable, a reboot may hide a jump of the clocks",
+          written->error());
+    failed_ = *written ? std::nullopt : std::optional{now};
+    unsaved_ |= !*written;
+  }
+  if (!unsaved_ || writing_.running() || (failed_ && abs(now - *failed_) < kRetry)) return;
+  // All else is of no use to the next boot.
+  const bool ahead = std::ranges::any_of(stored_.scopes.all, [](const auto& reach) {
+    return reach && (reach->window || reach->unseen > 0ns);
+  });
+  writing_.start([file = path_, bytes = encode(stored_), ahead] {
+    return make_folder(file.parent_path(), Sync::durable).and_then([&] {
+      return replace_file(file, bytes, ahead ? Sync::durable : Sync::none);
+    });
+  });
+  unsaved_ = !writing_.running();
+}
+
+}  // namespace sc

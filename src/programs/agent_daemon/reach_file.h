@@ -1,0 +1,67 @@
+#pragma once
+
+// How far this host's reads may have run ahead, kept on disk for whoever finds no list on the page.
+//
+// A stamp is placed in a list by its value. So one that had jumped forward may lie in the time of a
+// later list, which must then begin with a window that covers it.
+
+#include <optional>
+
+#include "common/time/scope.h"
+#include "common/time/slot.h"
+#include "common/wire/keys.h"
+#include "platform/os/background.h"
+#include "platform/os/files.h"
+
+namespace sc {
+
+// Of one scope.
+struct Reach {
+  // A span that is so much newer replaces the one on disk, which grows looser by the drift bound.
+  static constexpr Duration kRenewal = 1min;
+
+  uint64_t boot = 0;
+  OscillatorId oscillator = 0;
+  Era era;
+  Estimate estimate;
+  ClusterTime tested;          // syncs have tested the reads before this
+  std::optional<Span> window;  // covers those of the list that end after that
+  Duration unseen{};           // since then, the counter may have jumped forward by so much
+
+  // What wrong spans may touch, if that reaches a list which begins with `first`, at `now`.
+  std::optional<Span> into(const Span& first, uint64_t present_boot, LocalTime now) const;
+  bool stands_for(const Reach& later) const;
+
+  void fields(auto& visit) { visit(boot, oscillator, era, estimate, tested, window, unseen); }
+  bool valid() const;
+};
+
+class ReachFile {
+ public:
+  // With an empty path, nothing is stored. Only this waits for the disk.
+  ReachFile(Path path, ClusterId cluster);
+
+  const std::optional<Reach>& operator[](Scope scope) const { return stored_.scopes[scope]; }
+  void note(Scope scope, const Reach& reach);
+  // Begins to write what is new, unless a write is under way or has just failed.
+  void save(LocalTime now);
+
+ private:
+  struct Stored {
+    uint8_t version = 1;
+    ClusterId cluster = 0;
+    PerScope<std::optional<Reach>> scopes;
+
+    void fields(auto& visit) { visit(version, cluster, scopes); }
+    bool valid() const { return version == 1; }
+  };
+
+  Path path_;
+  Stored stored_;
+  PerScope<bool> noted_;  // by this process
+  bool unsaved_ = false;
+  std::optional<LocalTime> failed_;  // when the last write did
+  Background<Result<>> writing_;
+};
+
+}  // namespace sc

@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include "programs/agent_daemon/doubt_book.h"
+#include "programs/agent_daemon/reach_file.h"
+#include "support/programs.h"
+
+namespace sc::test {
+namespace {
+
+constexpr ClusterTime kNoon{1'800'000'000s};
+constexpr LocalTime kSynced{100s};
+constexpr uint64_t kBoot = 7;
+constexpr Era kEra{1, 100, 150, 250ms};
+
+Span span_after(Duration time) { return Span{kNoon + time, kNoon + time}.padded(1ms); }
+Reach sound() { return {kBoot, 1, kEra, {kSynced, span_after(0s)}, kNoon}; }
+
+bool covers(const std::optional<Span>& window, Duration from, Duration to) {
+  return window && window->earliest <= kNoon + from && window->latest >= kNoon + to;
+}
+
+TEST(Reach, ASoundHostBeginsItsListWithNoWindow) {
+  for (const Duration away : {10ms, 50'000ms, 3'000'000'000ms}) {
+    EXPECT_FALSE(sound().into(span_after(away), kBoot, kSynced + away));
+    EXPECT_FALSE(sound().into(span_after(away), kBoot + 1, kSynced + 24h));
+  }
+}
+
+TEST(Reach, WithinABootTheCounterShowsAJump) {
+  EXPECT_TRUE(covers(sound().into(span_after(5s), kBoot, kSynced + 8s), 0s, 8s));
+}
+
+TEST(Reach, AWindowOrAnAbsenceOutlastsARebootUntilTimeHasPassedIt) {
+  Reach found = sound();
+  found.window = {kNoon - 1s, kNoon + 60s};
+  EXPECT_TRUE(covers(found.into(span_after(30s), kBoot + 1, {}), -1s, 60s));
+  EXPECT_FALSE(found.into(span_after(61s), kBoot + 1, {}));
+  Reach absent = sound();
+  absent.unseen = 60s;
+  EXPECT_TRUE(covers(absent.into(span_after(30s), kBoot + 1, {}), 0s, 90s));
+  EXPECT_FALSE(absent.into(span_after(20min), kBoot + 1, {}));
+}
+
+TEST(ReachFile, GivesTheNextAgentOfItsClusterTheLatestWindow) {
+  const TempFolder folder;
+  const Path path = folder / "data" / "host.reach";
+  ReachFile file(path, 1);
+  Reach reach = sound();
+  file.note(Scope::site, reach);
+  file.save(kSynced);
+  reach.window = {kNoon, kNoon + 6s};
+  file.note(Scope::site, reach);
+  EXPECT_TRUE(eventually([&] {
+    file.save(kSynced);
+    return ReachFile(path, 1)[Scope::site].value_or(Reach{}).window == reach.window;
+  }));
+  EXPECT_FALSE(ReachFile(path, 2)[Scope::site]);
+  resize_file(path, 20);
+  EXPECT_FALSE(ReachFile(path, 1)[Scope::site]);
+}
+
+TEST(DoubtBook, ANewEraDoubtsTheReadsSinceTheLastTest) {
+  DoubtBook book({.complete_since = kNoon - 1h}, {}, kNoon);
+  book.note_reads({{}, kEra, sound().estimate}, kSynced + 30s);
+  book.enter(kEra);
+  EXPECT_TRUE(book.list().windows.empty());
+  book.enter({.id = 2});
+  book.note({}, span_after(20s), kNoon + 20s);
+  EXPECT_TRUE(covers(book.windows_after(kNoon), 0s, 30s));
+  EXPECT_EQ(book.list().complete_since, kNoon - 1h);
+}
+
+}  // namespace
+}  // namespace sc::test
