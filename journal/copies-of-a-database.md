@@ -14,8 +14,9 @@ answered for every time unless something had written a gap, and each new way to 
 | End it at the clock's present | A jump during the dump would make the copy answer for later times, and stop its commits for as long. |
 | **End it at the present once a sync has confirmed that** | Chosen. It costs a dump one poll, 200 ms by default. |
 | Trust that a restore is whole | A missing right, an excluded table or a failed `COPY` each gave fewer rows with no refusal. |
-| **Carry a manifest, announced by a marker among the stamps** | Chosen. A snapshot needs the stamps, so no copy that can answer lacks the marker. It has each ledger's count of rows, and a checksum of generated columns. |
-| A checksum of all values | The bytes of users' types hold ids that a restore changes, and their text depends on settings. |
+| **Carry a manifest, announced by a marker among the stamps** | Chosen. A snapshot needs the stamps, so no copy that can answer lacks the marker. It has each ledger's count of rows, and a checksum if it has generated columns. It [travels among the gaps](bugs/postgres/sound-restore-loses-its-past.md). |
+| A checksum of stored bytes | Tried first. Those of users' types hold ids that a restore changes, and those of text depend on the encoding. |
+| **A checksum of each row's text, under fixed settings** | Chosen. That text is what a dump carries. |
 | **Know the files by the inode and birth of `PG_VERSION`** | Chosen, for backups of the folder and for templates. A false alarm refuses only times that no snapshot here has shown. |
 
 ## The cost

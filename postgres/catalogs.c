@@ -53,6 +53,10 @@ LOCKTAG own_lock(LockKind kind, uint32 high, uint32 low) {
   return tag;
 }
 
+bool is_here(const LockInstanceData* lock, LockTagType type) {
+  return lock->locktag.locktag_type == type && lock->locktag.locktag_field1 == MyDatabaseId;
+}
+
 static bool acquire(Oid catalog, Oid id, LOCKMODE mode, bool waits) {
   const LOCKTAG tag = own_lock(kObjectLock, catalog, id);
   const bool is_held = LockAcquire(&tag, mode, false, !waits) != LOCKACQUIRE_NOT_AVAIL;

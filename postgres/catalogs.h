@@ -30,6 +30,9 @@ bool is_definition(Oid catalog);
 /* Whether the schema has another name in the snapshot than the caches give it. */
 bool is_schema_renamed(Oid schema, Snapshot snapshot);
 
+/* Whether the lock is of this type, and in this database. */
+bool is_here(const LockInstanceData* lock, LockTagType type);
+
 /* SQL's advisory locks are of the kinds 1 and 2. */
 typedef enum { kFloorLock = 0x5343, kObjectLock = 0x5344 } LockKind;
 

@@ -20,10 +20,9 @@ static Overwrite overwrite_at(Relation table, ItemPointerData place) {
                          ItemPointerGetOffsetNumber(&place));
 }
 
-static void add_gap(int64 after_ns, int64 before_ns, bool outlasts_rollback) {
+static void add_gap(int64 after_ns, int64 before_ns, const char* cause, bool outlasts_rollback) {
   Relation gaps = table_open(lock_table(kGaps, RowExclusiveLock), NoLock);
-  Datum values[] = {Int64GetDatum(after_ns), Int64GetDatum(before_ns),
-                    CStringGetTextDatum("promotion")};
+  Datum values[] = {Int64GetDatum(after_ns), Int64GetDatum(before_ns), CStringGetTextDatum(cause)};
   HeapTuple gap = heap_form_tuple(RelationGetDescr(gaps), values, (bool[lengthof(values)]){0});
   simple_heap_insert(gaps, gap);
   if (outlasts_rollback) {
@@ -46,13 +45,15 @@ static int64 await_end(int64 after_ns) {
 
 int64 add_gap_to_now(int64 after_ns) {
   const int64 end_ns = await_end(PG_INT64_MIN);
-  add_gap(after_ns, end_ns, true);
+  add_gap(after_ns, end_ns, "promotion", true);
   return end_ns;
 }
 
 void add_open_gap(int64 after_ns, bool outlasts_rollback) {
-  add_gap(after_ns, PG_INT64_MAX, outlasts_rollback);
+  add_gap(after_ns, PG_INT64_MAX, "promotion", outlasts_rollback);
 }
+
+void add_open_discard(void) { add_gap(PG_INT64_MIN, PG_INT64_MAX, "discard_snapshots", true); }
 
 typedef struct {
   int64 after_ns, before_ns;
@@ -83,15 +84,17 @@ static List* read_gaps(void) {
   return gaps;
 }
 
-void delete_open_gap(int64 after_ns) {
+void delete_first_gap_after(int64 after_ns) {
   Relation table = table_open(lock_table(kGaps, RowExclusiveLock), NoLock);
   const List* gaps = read_gaps();
+  Gap* first = NULL;
   for (int i = 0; i < list_length(gaps); ++i) {
     Gap* gap = list_nth(gaps, i);
-    if (gap->is_discard || gap->after_ns != after_ns || gap->before_ns != PG_INT64_MAX) continue;
-    simple_heap_delete(table, &gap->place);
-    break;
+    if (!gap->is_discard && gap->after_ns == after_ns &&
+        (!first || gap->before_ns < first->before_ns))
+      first = gap;
   }
+  if (first) simple_heap_delete(table, &first->place);
   table_close(table, NoLock);
 }
 

@@ -13,8 +13,11 @@ int64 add_gap_to_now(int64 after_ns);
 /* Adds one without an end, which needs no clock. */
 void add_open_gap(int64 after_ns, bool outlasts_rollback);
 
-/* Deletes one such gap. Call it only if a wider one will take its place. */
-void delete_open_gap(int64 after_ns);
+/* The same for the whole past, as discard_snapshots would. It outlasts a rollback. */
+void add_open_discard(void);
+
+/* Of the gaps that begin at this time and are no discard's, deletes the one that ends first. */
+void delete_first_gap_after(int64 after_ns);
 
 /* A gap that was made without a clock has no end. This gives it one. Call it under lock_timescale.
  */

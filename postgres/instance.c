@@ -1,12 +1,14 @@
 #include "instance.h"
 
-#include <catalog/pg_db_role_setting.h>
+#include <catalog/namespace.h>
+#include <catalog/pg_authid.h>
+#include <catalog/pg_namespace.h>
+#include <commands/comment.h>
 #include <common/hashfn.h>
 #include <fcntl.h>
 #include <fmgr.h>
 #include <miscadmin.h>
 #include <sys/stat.h>
-#include <utils/guc.h>
 
 #include "in_place.h"
 
@@ -42,22 +44,15 @@ bool is_copy(void) {
 
 void adopt_files(void) { set_field(kInstance, offsetof(Instance, files), own_files()); }
 
-static const char* const kWasDropped = "spanclock.was_dropped";
+static const char* const kWasDropped = "spanclock_was_dropped";
 
-void define_instance_setting(void) {
-  static bool was_dropped; /* only the extension's script reads it, from the catalog */
-  DefineCustomBoolVariable(kWasDropped, "This database has had the extension before.", NULL,
-                           &was_dropped, false, PGC_SUSET, GUC_NO_SHOW_ALL, NULL, NULL, NULL);
-}
+bool was_extension_dropped(void) { return OidIsValid(get_namespace_oid(kWasDropped, true)); }
 
 void note_dropped_extension(void) {
-  A_Const* on = makeNode(A_Const);
-  on->val.sval = *makeString(pstrdup("on"));
-  VariableSetStmt* set = makeNode(VariableSetStmt);
-  set->kind = VAR_SET_VALUE;
-  set->name = pstrdup(kWasDropped);
-  set->args = list_make1(on);
-  AlterSetting(MyDatabaseId, InvalidOid, set);
+  if (was_extension_dropped()) return;
+  CreateComments(NamespaceCreate(kWasDropped, ROLE_PG_DATABASE_OWNER, false), NamespaceRelationId,
+                 0,
+                 "If the extension spanclock is created again, this makes it refuse past times.");
 }
 
 bool may_have_given_snapshots(void) { return read_instance().has_given_snapshots; }

@@ -9,11 +9,10 @@
 bool is_copy(void);
 void adopt_files(void);
 
-void define_instance_setting(void);
-
-/* The gaps go with the extension, so this leaves a setting on the database. If the extension is
- * created again, that makes it refuse the past. */
+/* The gaps go with the extension, so this leaves an empty schema behind. Unlike a setting, that is
+ * part of a plain dump, and the database's owner can restore it. */
 void note_dropped_extension(void);
+bool was_extension_dropped(void);
 
 /* Whether read_at may ever have returned here. */
 bool may_have_given_snapshots(void);

@@ -10,6 +10,7 @@
 #include <commands/extension.h>
 #include <commands/trigger.h>
 #include <miscadmin.h>
+#include <parser/parse_coerce.h>
 #include <utils/builtins.h>
 #include <utils/guc.h>
 #include <utils/lsyscache.h>
@@ -82,7 +83,9 @@ List* ledger_tables(void) {
 }
 
 bool is_unguarded(Oid table) {
-  return get_attnum(table, "txn") > 0 && !is_own_table(table) && !is_in_ledger(table);
+  const AttrNumber txn = get_attnum(table, "txn");
+  return txn > 0 && TypeCategory(get_atttype(table, txn)) == TYPCATEGORY_NUMERIC &&
+         !is_own_table(table) && !is_in_ledger(table);
 }
 
 bool has_unguarded_table(void) {

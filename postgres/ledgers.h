@@ -25,7 +25,7 @@ List* ledger_tables(void);
 /* The same as a snapshot has them, with the temporary ones. */
 List* ledger_tables_in(Snapshot snapshot);
 
-/* Whether the table has the column txn, and is no ledger. */
+/* Whether the table has numbers in a column txn, and is no ledger. */
 bool is_unguarded(Oid table);
 
 /* Whether numbers may be kept where no trigger guards them: there is such a table, or no ledger at

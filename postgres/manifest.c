@@ -2,139 +2,152 @@
 
 #include <access/heapam.h>
 #include <access/table.h>
-#include <access/tableam.h>
 #include <access/xact.h>
 #include <catalog/namespace.h>
 #include <catalog/pg_inherits.h>
 #include <catalog/pg_publication.h>
-#include <miscadmin.h>
-#include <storage/lmgr.h>
-#include <utils/acl.h>
 #include <utils/builtins.h>
 #include <utils/lsyscache.h>
 #include <utils/rel.h>
-#include <utils/rls.h>
 #include <utils/snapmgr.h>
 
 #include "catalogs.h"
-#include "clock.h"
-#include "ledgers.h"
+#include "gaps.h"
 #include "marks.h"
 #include "tables.h"
-#include "values.h"
+#include "tally.h"
 
 /* A row of spanclock.manifest. */
 typedef struct {
   int64 value, checksum;
-  NameData kind, schema, table, publication;
+  const List* names;
+  Oid table; /* 0 if there was none when the entry came */
+  const int2vector* columns;
 } Entry;
 
-static List* read_items(Snapshot snapshot) {
+/* The places of an entry's names. The details are a ledger's columns, or a publication. */
+enum { kKind = 1, kSchema, kTable, kDetails };
+
+static const char* name_at(const List* names, int place) {
+  return place < list_length(names) ? list_nth(names, place) : "";
+}
+
+/* Those of one kind, or all if that is NULL. */
+static List* read_entries(const char* kind, Snapshot snapshot) {
   const Oid id = find_table(kManifest, AccessShareLock);
   if (!OidIsValid(id)) return NIL;
   Relation table = table_open(id, NoLock);
-  TableScanDesc scan = table_beginscan(table, snapshot, 0, NULL);
-  List* items = NIL;
-  for (HeapTuple row = NULL; (row = heap_getnext(scan, ForwardScanDirection));) {
-    HeapTuple copy = heap_copytuple(row);
-    items = lappend(items, GETSTRUCT(copy));
+  const List* rows = catalog_rows(id, InvalidOid, snapshot, 0, 0, 0, 0);
+  List* entries = NIL;
+  for (int i = 0; i < list_length(rows); ++i) {
+    Datum values[5];
+    heap_deform_tuple(list_nth(rows, i), RelationGetDescr(table), values,
+                      (bool[lengthof(values)]){0});
+    Entry* entry = palloc(sizeof(Entry));
+    *entry = (Entry){DatumGetInt64(values[0]), DatumGetInt64(values[1]),
+                     split_names(TextDatumGetCString(values[2])), DatumGetObjectId(values[3]),
+                     (int2vector*)DatumGetPointer(values[4])};
+    if (!kind || strcmp(name_at(entry->names, kKind), kind) == 0) entries = lappend(entries, entry);
   }
-  table_endscan(scan);
   table_close(table, AccessShareLock);
-  return items;
+  return entries;
 }
 
-static bool is_a(const char* kind, const Entry* item) {
-  return strcmp(NameStr(item->kind), kind) == 0;
+static bool is_table(Oid id) {
+  return get_rel_relkind(id) == RELKIND_RELATION ||
+         get_rel_relkind(id) == RELKIND_PARTITIONED_TABLE;
 }
 
-static const Entry* find_item(const List* items, const char* kind) {
-  for (int i = 0; i < list_length(items); ++i)
-    if (is_a(kind, list_nth(items, i))) return list_nth(items, i);
-  return NULL;
+static void bind_by_name(Entry* entry) {
+  entry->table = get_relname_relid(name_at(entry->names, kTable),
+                                   get_namespace_oid(name_at(entry->names, kSchema), true));
+  int2vector* columns = buildint2vector(NULL, Max(list_length(entry->names) - kDetails, 0));
+  for (int i = 0; i < columns->dim1; ++i)
+    columns->values[i] = get_attnum(entry->table, name_at(entry->names, kDetails + i));
+  entry->columns = columns;
 }
 
-static Oid table_of(const Entry* item) {
-  return get_relname_relid(NameStr(item->table), get_namespace_oid(NameStr(item->schema), true));
-}
+bool is_manifest_entry(const char* cause) { return strncmp(cause, "dump,", strlen("dump,")) == 0; }
 
-static void add_item(const char* kind, int64 value) {
-  Entry item = {0};
-  namestrcpy(&item.kind, kind);
-  Datum values[] = {Int64GetDatum(value),      Int64GetDatum(0),
-                    NameGetDatum(&item.kind),  NameGetDatum(&item.schema),
-                    NameGetDatum(&item.table), NameGetDatum(&item.publication)};
+void add_manifest_entry(int64 value, int64 checksum, const char* cause) {
+  Entry entry = {.names = split_names(cause)};
+  bind_by_name(&entry);
+  Datum values[] = {Int64GetDatum(value), Int64GetDatum(checksum), CStringGetTextDatum(cause),
+                    ObjectIdGetDatum(entry.table), PointerGetDatum(entry.columns)};
   Relation table = table_open(lock_table(kManifest, RowExclusiveLock), NoLock);
   simple_heap_insert(table,
                      heap_form_tuple(RelationGetDescr(table), values, (bool[lengthof(values)]){0}));
   table_close(table, NoLock);
+  if (strcmp(name_at(entry.names, kKind), "end") == 0) republish();
 }
 
-void note_dumps_stamps(void) { add_item("stamps", 0); }
+void note_dumps_stamps(void) { add_manifest_entry(0, 0, "dump,stamps"); }
 
-void note_dumps_end(int64 whole_ns) { add_item("gaps", whole_ns); }
+bool has_manifest(void) { return read_entries(NULL, SnapshotSelf) != NIL; }
 
-int64 dumps_end(void) {
-  const Entry* gaps = find_item(read_items(SnapshotSelf), "gaps");
-  return gaps ? gaps->value : kNeverUsed;
+void delete_dumps_gap(void) {
+  const List* ends = read_entries("end", SnapshotSelf);
+  const int64 whole_ns = ends ? ((Entry*)linitial(ends))->value : kNeverUsed;
+  if (whole_ns <= kNeverUsed || read_entries("gap_deleted", SnapshotSelf)) return;
+  delete_first_gap_after(whole_ns);
+  add_manifest_entry(0, 0, "dump,gap_deleted");
 }
 
-/* A ledger that was left out altogether gives no answers. More rows may have come from a publisher.
- */
-static bool is_whole(const Entry* ledger, Snapshot snapshot) {
-  const Oid root = table_of(ledger);
-  if (!OidIsValid(root)) return true;
-  const List* parts = find_all_inheritors(root, NoLock, NULL);
+/* How the ledger differs from the dump's, or NULL. One that was left out gives no answers. */
+static const char* difference_in(Entry* ledger, Snapshot snapshot) {
+  if (!is_table(ledger->table)) bind_by_name(ledger);
+  if (!is_table(ledger->table)) return NULL;
+  const char* name = get_rel_name(ledger->table);
+  if (ledger->value < 0) return psprintf("The dump left out all or part of \"%s\".", name);
+  List* columns = NIL;
+  for (int i = 0; i < ledger->columns->dim1; ++i) {
+    char* column = get_attname(ledger->table, ledger->columns->values[i], true);
+    if (!column) return psprintf("\"%s\" lacks a column.", name);
+    columns = lappend(columns, column);
+  }
+  const List* parts = find_all_inheritors(ledger->table, NoLock, NULL);
   Tally tally = {0};
-  for (int i = 0; i < list_length(parts); ++i) tally_rows(list_nth_oid(parts, i), snapshot, &tally);
-  return tally.rows > ledger->value ||
-         (tally.rows == ledger->value && tally.checksum == ledger->checksum);
+  for (int i = 0; i < list_length(parts); ++i)
+    tally_rows(list_nth_oid(parts, i), columns, snapshot, &tally);
+  /* A publisher has sent more. The takeover's gap will cover the whole past. */
+  if (tally.rows > ledger->value && may_lack_published_commits()) return NULL;
+  if (tally.rows != ledger->value)
+    return psprintf("\"%s\" has " INT64_FORMAT " rows, and the original had " INT64_FORMAT ".",
+                    name, tally.rows, ledger->value);
+  if (tally.checksum == ledger->checksum) return NULL;
+  return psprintf("\"%s\" has other values, as when a generated column's formula has changed.",
+                  name);
 }
 
 int64 restored_up_to(Snapshot snapshot) {
-  const List* items = read_items(snapshot);
-  if (!items) return kNeverUsed;
-  const Entry* gaps = find_item(items, "gaps");
-  if (!gaps || !find_item(items, "stamps") || !find_item(items, "end")) return kPartlyRestored;
-  for (int i = 0; i < list_length(items); ++i)
-    if (is_a("ledger", list_nth(items, i)) && !is_whole(list_nth(items, i), snapshot))
-      return kPartlyRestored;
-  return gaps->value;
+  if (!read_entries(NULL, snapshot)) return kNeverUsed;
+  const List* ends = read_entries("end", snapshot);
+  const List* ledgers = read_entries("ledger", snapshot);
+  const char* difference = NULL;
+  if (!read_entries("stamps", snapshot)) difference = "spanclock.commits was not restored.";
+  if (!ends) difference = "spanclock.gaps was not restored.";
+  for (int i = 0; !difference && i < list_length(ledgers); ++i)
+    difference = difference_in(list_nth(ledgers, i), snapshot);
+  if (!difference) return ((Entry*)linitial(ends))->value;
+  ereport(WARNING,
+          errmsg("this restored database is not as the original was, so it refuses the past"),
+          errdetail("%s", difference));
+  return kPartlyRestored;
 }
 
 void republish(void) {
   if (peek_marks().closed_ns != kNeverUsed) return;
   /* In a parallel restore, neither of the two transactions would see the other's work. */
   lock_object(PublicationRelationId, InvalidOid, ExclusiveLock);
-  const List* items = read_items(SnapshotSelf);
-  for (int i = 0; i < list_length(items); ++i) {
-    const Entry* item = list_nth(items, i);
-    const Publication* publication = GetPublicationByName(NameStr(item->publication), true);
-    if (!publication || publication->alltables || !is_own_table(table_of(item)) || !may_restore())
+  const List* entries = read_entries("publication", SnapshotSelf);
+  for (int i = 0; i < list_length(entries); ++i) {
+    const Entry* entry = list_nth(entries, i);
+    const Publication* publication = GetPublicationByName(name_at(entry->names, kDetails), true);
+    if (!publication || publication->alltables || !is_own_table(entry->table) || !may_restore())
       continue;
-    PublicationRelInfo member = {.relation = table_open(table_of(item), ShareUpdateExclusiveLock)};
+    PublicationRelInfo member = {.relation = table_open(entry->table, ShareUpdateExclusiveLock)};
     publication_add_relation(publication->oid, &member, true);
     table_close(member.relation, NoLock);
     CommandCounterIncrement();
   }
-}
-
-/* Any role can learn a table's size from the statistics, but the checksum tells of its values. */
-PG_FUNCTION_INFO_V1(sql_tally);
-Datum sql_tally(PG_FUNCTION_ARGS) {
-  const Oid table = PG_GETARG_OID(0);
-  Tally tally = {0};
-  if (get_rel_relkind(table) == RELKIND_RELATION && is_in_ledger(table)) {
-    /* A deadlock among the sessions of a parallel dump would go unnoticed. */
-    if (!ConditionalLockRelationOid(table, AccessShareLock))
-      ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-              errmsg("\"%s\" is locked, so this dump can't count its rows", get_rel_name(table)),
-              errhint("Dump again."));
-    tally_rows(table, GetActiveSnapshot(), &tally);
-    if (tally.checksum != 0 && (pg_class_aclcheck(table, GetUserId(), ACL_SELECT) != ACLCHECK_OK ||
-                                check_enable_rls(table, InvalidOid, true) == RLS_ENABLED))
-      tally.checksum = 0;
-    UnlockRelationOid(table, AccessShareLock);
-  }
-  return result_row(fcinfo, (Datum[]){Int64GetDatum(tally.rows), Int64GetDatum(tally.checksum)});
 }

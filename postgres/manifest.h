@@ -1,10 +1,11 @@
 #pragma once
 
-/* What a dump says that it holds. A restored database answers for the past only if it has all that.
+/* What a dump says that it holds. A restored database answers for the past only if it has just
+ * that.
  *
- * The rows of spanclock.manifest are made as the dump reads the table. Two more are added by the
- * restore, from a marker among the stamps and one among the gaps, so any one of the three tables
- * shows that the other two are due. Dumps of versions 1 to 3 have no manifest. */
+ * A dump carries the entries as rows of spanclock.gaps, so any dump that has the gaps has them too.
+ * The restore moves them to spanclock.manifest. A marker among the stamps says that they are due.
+ * Dumps of versions 1 to 3 have neither. */
 
 #include <postgres.h>
 
@@ -14,17 +15,26 @@
 static const int64 kDumpsMarker = PG_INT64_MIN;
 
 void note_dumps_stamps(void);
-void note_dumps_end(int64 whole_ns);
 
-/* The time up to which the dump had every commit, or kNeverUsed if none came. */
-int64 dumps_end(void);
+/* Whether a row with this cause is an entry, and no gap. The extension's script lists the forms. */
+bool is_manifest_entry(const char* cause);
+
+/* Takes such a row. An entry is bound to its table and columns now, so that they may be renamed. */
+void add_manifest_entry(int64 value, int64 checksum, const char* cause);
+
+bool has_manifest(void);
+
+/* Deletes the gap for the commits that the dump lacked, unless that was done before. Call it only
+ * if a wider one will take its place. */
+void delete_dumps_gap(void);
 
 static const int64 kPartlyRestored = -2;
 
-/* The same, or kPartlyRestored if the snapshot lacks part of the dump. It reads every ledger, and
+/* The time up to which the dump had every commit, or kNeverUsed if none came. If the snapshot
+ * differs from the dump, it warns of how, and gives kPartlyRestored. It reads every ledger, and
  * holds only until the first use. */
 int64 restored_up_to(Snapshot snapshot);
 
-/* pg_dump leaves the extension's tables out of publications. Call it when the manifest or a
- * publication has been restored. */
+/* pg_dump leaves the extension's tables out of publications. Call it when a publication has been
+ * restored. */
 void republish(void);

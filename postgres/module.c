@@ -8,7 +8,6 @@
 #include "clock.h"
 #include "commit.h"
 #include "guard.h"
-#include "instance.h"
 #include "release.h"
 #include "tables.h"
 
@@ -17,7 +16,6 @@ PG_MODULE_MAGIC;
 void _PG_init(void) { /* NOLINT(readability-identifier-naming): PostgreSQL's name */
   define_clock_settings();
   define_early_release();
-  define_instance_setting();
   MarkGUCPrefixReserved("spanclock");
   watch_commits();
   watch_drops();

@@ -9,6 +9,21 @@ CREATE FUNCTION spanclock.guard_all() RETURNS void LANGUAGE c AS 'MODULE_PATHNAM
 SELECT spanclock.guard_all();
 DROP FUNCTION spanclock.guard_all;
 
+DO $$
+DECLARE
+  fed regclass;
+BEGIN
+  FOR fed IN
+    SELECT DISTINCT srrelid FROM pg_subscription_rel JOIN pg_attribute ON attrelid = srrelid
+      JOIN pg_type ON pg_type.oid = atttypid
+    WHERE attname = 'txn' AND typcategory = 'N' AND NOT spanclock.is_in_ledger(srrelid)
+      AND 'spanclock.commits'::regclass NOT IN (SELECT srrelid FROM pg_subscription_rel)
+  LOOP
+    RAISE WARNING 'read_at is refused while a subscription feeds %, which is no ledger', fed
+      USING HINT = 'If its column txn holds no numbers from spanclock.txn(), rename that.';
+  END LOOP;
+END $$;
+
 -- The new triggers must wait for the tables' writers, but for no reader. Commits, discards and a
 -- subscription's workers lock the tables in different orders, and a worker must get by to end what
 -- it has prepared. So each try gives way, at first before PostgreSQL would look for a deadlock.
@@ -54,20 +69,10 @@ INSERT INTO spanclock.instance
   ORDER BY ctid LIMIT 1;  -- a subscriber may have its publisher's marks too
 DROP FUNCTION spanclock.own_files;
 
--- A database that has had the extension before gave up its snapshots with it.
-INSERT INTO spanclock.gaps
-  SELECT -9223372036854775808, 9223372036854775807, 'discard_snapshots'
-  FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase
-  WHERE datname = current_database() AND setrole = 0
-    AND 'spanclock.was_dropped=on' = ANY (setconfig);
-DO $$ BEGIN
-  EXECUTE format('ALTER DATABASE %I RESET spanclock.was_dropped', current_database());
-END $$;
-
 -- What the dump held from which this database was restored: see manifest.h.
 CREATE TABLE spanclock.manifest (
-  value bigint NOT NULL, checksum bigint NOT NULL, kind name NOT NULL,
-  schema_name name NOT NULL, table_name name NOT NULL, publication name NOT NULL);
+  value bigint NOT NULL, checksum bigint NOT NULL, names text NOT NULL,
+  table_id oid NOT NULL, column_numbers int2vector NOT NULL);
 
 -- Default privileges were not meant for these tables. They would let a role lock them, and restore.
 -- A role that had the right may also have put a trigger on one, which could change every stamp.
@@ -107,8 +112,6 @@ CREATE FUNCTION spanclock.skip_published_change() RETURNS trigger
 LANGUAGE c AS 'MODULE_PATHNAME', 'sql_skip_published_change';
 CREATE FUNCTION spanclock.note_restored_gap() RETURNS trigger
 LANGUAGE c AS 'MODULE_PATHNAME', 'sql_note_restored_gap';
-CREATE FUNCTION spanclock.republish() RETURNS trigger
-LANGUAGE c AS 'MODULE_PATHNAME', 'sql_republish';
 
 DO $$
 DECLARE
@@ -121,8 +124,7 @@ BEGIN
      'BEFORE INSERT OR UPDATE OR DELETE', 'ROW', 'skip_published_change'),
     ('spanclock_skip', '{commits}', 'BEFORE UPDATE OR DELETE', 'ROW', 'skip_published_change'),
     ('spanclock_skip', '{timescale}', 'BEFORE UPDATE', 'ROW', 'skip_published_change'),
-    ('spanclock_restore', '{gaps}', 'BEFORE INSERT', 'ROW', 'note_restored_gap'),
-    ('spanclock_restore', '{manifest}', 'AFTER INSERT', 'STATEMENT', 'republish')
+    ('spanclock_restore', '{gaps}', 'BEFORE INSERT', 'ROW', 'note_restored_gap')
   ) triggers (name, tables, events, level, function) LOOP
     EXECUTE format('CREATE TRIGGER %1$I %3$s ON spanclock.%2$I FOR EACH %4$s
                       EXECUTE FUNCTION spanclock.%5$I();
@@ -152,38 +154,46 @@ BEGIN
   INSERT INTO spanclock.gaps VALUES (-9223372036854775808, end_ns, 'discard_snapshots');
 END $$;
 
-CREATE FUNCTION spanclock.tally(part oid, OUT count bigint, OUT checksum bigint) STRICT STABLE
-LANGUAGE c AS 'MODULE_PATHNAME', 'sql_tally';
+CREATE FUNCTION spanclock.tally(part oid, columns text, OUT count bigint, OUT checksum bigint)
+STRICT STABLE LANGUAGE c AS 'MODULE_PATHNAME', 'sql_tally';
 
--- A dump's manifest: each ledger's rows, with those of its partitions, and the publications of the
--- extension's tables. One with a row filter is left out, since it would come back without that.
-CREATE FUNCTION spanclock.manifest_of_dump() RETURNS SETOF spanclock.manifest STABLE
-LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+-- The entries of a dump's manifest, in the shape of gaps:
+--   rows, checksum, 'dump,ledger,SCHEMA,TABLE,COLUMN...'   with its partitions; -1 if not counted
+--   0, 0, 'dump,publication,spanclock,TABLE,PUBLICATION'
+-- A restore computes generated columns anew, so the checksum of a ledger that has one covers all
+-- its columns. A publication with a row filter is left out, since it would come back without that.
+CREATE FUNCTION spanclock.manifest_of_dump()
+RETURNS TABLE (value bigint, checksum bigint, names text)
+STABLE LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   WITH RECURSIVE parts (guard, part, root) AS (
     SELECT oid, tgrelid, tgrelid FROM pg_trigger
     WHERE tgfoid = 'spanclock.refuse_change'::regproc AND tgname = 'spanclock_change'
       AND tgparentid = 0
     UNION ALL SELECT oid, tgrelid, root FROM pg_trigger JOIN parts ON tgparentid = guard
-  ), items (value, checksum, kind, subject, publication) AS (
-    SELECT sum(count), sum(checksum) % 4294967296, 'ledger'::name, root, ''::name
-    FROM parts, spanclock.tally(part) GROUP BY root
-    UNION ALL SELECT 0, 0, 'publication', own.oid, pubname FROM pg_publication, pg_class own
-    WHERE relnamespace = 'spanclock'::regnamespace AND relkind = 'r' AND pg_publication.oid IN (
-      SELECT prpubid FROM pg_publication_rel WHERE prrelid = own.oid AND prqual IS NULL
-      UNION ALL SELECT pnpubid FROM pg_publication_namespace WHERE pnnspid = relnamespace))
-  SELECT value::bigint, checksum::bigint, kind, nspname, relname, publication
-  FROM items JOIN pg_class ON pg_class.oid = subject
-    JOIN pg_namespace ON pg_namespace.oid = relnamespace
-  UNION ALL SELECT 0, 0, 'end', '', '', ''
+  ), summed (root, columns) AS (
+    SELECT attrelid, string_agg(quote_ident(attname), ',' ORDER BY attnum) FROM pg_attribute
+    WHERE attnum > 0 AND NOT attisdropped AND attrelid IN (
+      SELECT root FROM parts JOIN pg_attribute ON attrelid = part AND attgenerated <> '')
+    GROUP BY attrelid
+  )
+  SELECT CASE WHEN every(count IS NOT NULL) THEN sum(count)::bigint ELSE -1 END,
+         coalesce(sum(tally.checksum) % 9223372036854775808, 0)::bigint,
+         concat_ws(',', 'dump,ledger', quote_ident(nspname), quote_ident(relname), columns)
+  FROM parts LEFT JOIN summed USING (root) JOIN pg_class ON pg_class.oid = root
+    JOIN pg_namespace ON pg_namespace.oid = relnamespace,
+    spanclock.tally(part, coalesce(columns, ''))
+  GROUP BY nspname, relname, columns
+  UNION ALL SELECT 0, 0, format('dump,publication,spanclock,%I,%I', relname, pubname)
+  FROM pg_publication, pg_class own
+  WHERE relnamespace = 'spanclock'::regnamespace AND relkind = 'r' AND pg_publication.oid IN (
+    SELECT prpubid FROM pg_publication_rel WHERE prrelid = own.oid AND prqual IS NULL
+    UNION ALL SELECT pnpubid FROM pg_publication_namespace WHERE pnnspid = relnamespace)
 $$;
 -- Whatever the defaults are.
 GRANT EXECUTE ON FUNCTION spanclock.tally, spanclock.manifest_of_dump TO PUBLIC;
 
-SELECT pg_extension_config_dump('spanclock.manifest', $$WHERE false UNION ALL
-  SELECT * FROM spanclock.manifest_of_dump()$$);
-
--- The restore turns each marker into a row of the manifest. That of the stamps comes first, since
--- it says that a manifest is due, and that of the gaps last, since it says that they are all there.
+-- The marker among the stamps comes first, since it says that a manifest is due. The one among the
+-- gaps comes last, since it says that they and the manifest are all there.
 SELECT pg_extension_config_dump('spanclock.commits', $$WHERE false UNION ALL
   SELECT -9223372036854775808, 0 UNION ALL SELECT txn, stamp_ns FROM spanclock.commits$$);
 
@@ -194,4 +204,5 @@ SELECT pg_extension_config_dump('spanclock.gaps', $$WHERE false UNION ALL (
   WITH dump AS MATERIALIZED (SELECT spanclock.dump_is_whole_to() AS whole_ns)
   SELECT whole_ns, 9223372036854775807, 'promotion' FROM dump UNION ALL
   SELECT after_ns, before_ns, cause FROM spanclock.gaps UNION ALL
-  SELECT whole_ns, whole_ns, 'dump' FROM dump)$$);
+  SELECT * FROM spanclock.manifest_of_dump() UNION ALL
+  SELECT whole_ns, 0, 'dump,end' FROM dump)$$);

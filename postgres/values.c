@@ -1,56 +1,17 @@
 #include "values.h"
 
-#include <access/table.h>
-#include <access/tableam.h>
-#include <access/transam.h>
 #include <catalog/pg_attrdef.h>
 #include <catalog/pg_depend.h>
 #include <catalog/pg_operator.h>
 #include <catalog/pg_proc.h>
 #include <catalog/pg_type.h>
 #include <miscadmin.h>
-#include <parser/parse_coerce.h>
 #include <utils/datum.h>
 #include <utils/lsyscache.h>
-#include <utils/rel.h>
 #include <utils/snapmgr.h>
 #include <utils/syscache.h>
 
 #include "catalogs.h"
-
-/* Users' types, and those such as regclass, hold ids that a restore changes. */
-static bool has_portable_bytes(Oid type) {
-  const Oid base = getBaseType(type);
-  const Oid element = type_is_array(base) ? get_element_type(base) : base;
-  return base < FirstGenbkiObjectId && (element == INT4OID || !IsBinaryCoercible(element, OIDOID));
-}
-
-void tally_rows(Oid id, Snapshot snapshot, Tally* tally) {
-  Relation table =
-      get_rel_relkind(id) == RELKIND_RELATION ? try_table_open(id, AccessShareLock) : NULL;
-  if (!table) return;
-  List* generated = NIL;
-  for (int i = 0; i < RelationGetNumberOfAttributes(table); ++i) {
-    Form_pg_attribute column = TupleDescAttr(RelationGetDescr(table), i);
-    if (column->attgenerated && has_portable_bytes(column->atttypid))
-      generated = lappend(generated, column);
-  }
-  TupleTableSlot* row = table_slot_create(table, NULL);
-  TableScanDesc scan = table_beginscan(table, snapshot, 0, NULL);
-  while (table_scan_getnextslot(scan, ForwardScanDirection, row)) {
-    CHECK_FOR_INTERRUPTS();
-    ++tally->rows;
-    for (int i = 0; i < list_length(generated); ++i) {
-      const FormData_pg_attribute* column = list_nth(generated, i);
-      bool is_null = false;
-      const Datum value = slot_getattr(row, column->attnum, &is_null);
-      if (!is_null) tally->checksum += datum_image_hash(value, column->attbyval, column->attlen);
-    }
-  }
-  ExecDropSingleTupleTableSlot(row);
-  table_endscan(scan);
-  table_close(table, AccessShareLock);
-}
 
 static bool differ_in(AttrNumber column, HeapTuple old, HeapTuple now) {
   bool was_null = false;

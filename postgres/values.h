@@ -5,17 +5,6 @@
 #include <postgres.h>
 
 #include <nodes/pg_list.h>
-#include <utils/snapshot.h>
-
-/* A dump leaves out generated columns, and the restore computes them anew. The checksum covers
- * those whose bytes are the same in every database. */
-typedef struct {
-  int64 rows;
-  uint32 checksum;
-} Tally;
-
-/* Adds those of the table itself. It keeps no lock. */
-void tally_rows(Oid id, Snapshot snapshot, Tally* tally);
 
 /* Whether the running command has changed what an existing function computes. */
 bool has_new_body(Oid function);

@@ -114,9 +114,9 @@ Datum sql_note_restored_gap(PG_FUNCTION_ARGS) {
   const int64 after_ns = DatumGetInt64(column_of(event, 1));
   const int64 before_ns = DatumGetInt64(column_of(event, 2));
   const char* cause = TextDatumGetCString(column_of(event, 3));
-  if (strcmp(cause, "dump") == 0) {
+  if (is_manifest_entry(cause)) {
     require_restore();
-    note_dumps_end(after_ns);
+    add_manifest_entry(after_ns, before_ns, cause);
     PG_RETURN_POINTER(NULL);
   }
   /* Only a subscriber's dump has this gap, and its subscription comes without the list of tables.
@@ -125,13 +125,6 @@ Datum sql_note_restored_gap(PG_FUNCTION_ARGS) {
       may_restore())
     note_subscription();
   PG_RETURN_POINTER(event->tg_trigtuple);
-}
-
-PG_FUNCTION_INFO_V1(sql_republish);
-Datum sql_republish(PG_FUNCTION_ARGS) {
-  own_event(fcinfo, kManifest);
-  if (!IsLogicalWorker()) republish();
-  PG_RETURN_POINTER(NULL);
 }
 
 static int64 highest_stamp(void) {

@@ -25,7 +25,7 @@ class Rights(LedgerCase):
 
     def test_the_trigger_functions_refuse_any_other_use(self) -> None:
         guest = self.connect_as_new("meddler")
-        for function in ("refuse_change", "keep_used_stamps", "refuse_other_stamps", "republish",
+        for function in ("refuse_change", "keep_used_stamps", "refuse_other_stamps",
                          "refuse_other_writers", "skip_published_change", "note_restored_gap"):
             for timing in "BEFORE", "AFTER":
                 with self.subTest(function, timing=timing):
