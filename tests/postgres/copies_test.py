@@ -6,12 +6,13 @@ import unittest
 
 from fixtures import LedgerCase, latest, snapshot, stamps
 from psycopg import errors
-from servers import Connection, open_folder, pg_config, value
+from servers import Connection, open_folder, pg_config, value, wait_until
 
 FEES = """CREATE FUNCTION rate() RETURNS int IMMUTABLE RETURN 1;
     CREATE FUNCTION fee_of(int) RETURNS int IMMUTABLE {};
     CREATE TABLE fees (amount int, fee numeric GENERATED ALWAYS AS (fee_of(amount)) STORED);
     CALL spanclock.make_ledger('fees'); INSERT INTO fees VALUES (1)"""
+QUOTED = "LANGUAGE plpgsql AS 'BEGIN RETURN $1 * public.rate(); END'"
 NEW_RATE = "CREATE OR REPLACE FUNCTION rate() RETURNS int IMMUTABLE RETURN 2"
 
 
@@ -41,7 +42,8 @@ class Copies(LedgerCase):
         self.assertIn(9, snapshot(copy, stamps(copy)[9]))
 
     def test_a_dump_holds_the_times_before_it_and_none_after(self) -> None:
-        for option in "--format=plain", "--inserts", "--exclude-table=entries":
+        for option in ("--format=plain", "--inserts", "--exclude-table=entries",
+                       "--exclude-table=spanclock.manifest"):
             with self.subTest(option):
                 dump = self.dump(option)
                 later_ns = latest(self.db)
@@ -59,7 +61,7 @@ class Copies(LedgerCase):
 
     def test_a_restore_that_lacks_a_part_refuses_the_past_and_so_does_its_dump(self) -> None:
         for option in ("--exclude-table=late", "--exclude-table-data=entries",
-                       "--exclude-table=spanclock.gaps", "--exclude-table=spanclock.manifest"):
+                       "--exclude-table=spanclock.gaps"):
             with self.subTest(option):
                 copy = self.restore(self.dump(option))
                 second = self.restore(subprocess.check_output(
@@ -96,9 +98,106 @@ class Copies(LedgerCase):
         self.assert_whole(self.restore(self.dump()))
 
     def test_a_restore_that_computes_other_values_refuses_the_past(self) -> None:
-        self.db.execute(FEES.format("LANGUAGE plpgsql AS 'BEGIN RETURN $1 * public.rate(); END'"))
+        self.db.execute(FEES.format(QUOTED))
         self.db.execute(NEW_RATE)
         self.assert_refuses(self.restore(self.dump()), self.at_ns)
+
+    def test_so_does_one_that_swaps_two_columns_of_a_user_s_type(self) -> None:
+        self.db.execute("""CREATE TYPE side AS ENUM ('debit', 'credit');
+            CREATE FUNCTION rate() RETURNS int IMMUTABLE RETURN 1;
+            CREATE FUNCTION side_of(int) RETURNS side IMMUTABLE LANGUAGE sql
+              AS 'SELECT (enum_range(NULL::public.side))[1 + ($1 + public.rate()) % 2]';
+            CREATE TABLE sides (own side GENERATED ALWAYS AS (side_of(0)) STORED,
+                                other side GENERATED ALWAYS AS (side_of(1)) STORED);
+            CALL spanclock.make_ledger('sides'); INSERT INTO sides DEFAULT VALUES""")
+        self.assert_whole(self.restore(self.dump()))
+        self.db.execute(NEW_RATE)
+        self.assert_refuses(self.restore(self.dump()), self.at_ns)
+
+    def test_other_settings_and_a_migration_before_the_first_use_change_no_checksum(self) -> None:
+        self.db.execute('''CREATE TABLE "a, ""b""" (
+              gone int, "x, y" timestamptz DEFAULT now(), span interval DEFAULT '1 day 2 s',
+              share float DEFAULT pi(), raw bytea DEFAULT 'x', source regclass DEFAULT 'entries',
+              note text, size int GENERATED ALWAYS AS (length(note)) STORED)
+              PARTITION BY LIST (share);
+            ALTER TABLE "a, ""b""" DROP gone; CREATE TABLE rest PARTITION OF "a, ""b""" DEFAULT;
+            CALL spanclock.make_ledger('"a, ""b"""');
+            INSERT INTO rest (note) VALUES (NULL), (repeat('long', 100000))''')
+        copy = self.restore(self.dump())
+        copy.execute('''SET TimeZone = 'Asia/Tokyo'; SET DateStyle = German;
+            SET IntervalStyle = iso_8601; SET extra_float_digits = -3; SET bytea_output = escape;
+            SET quote_all_identifiers = on; ALTER TABLE "a, ""b""" RENAME TO plain;
+            ALTER TABLE plain RENAME note TO remark; ALTER TABLE plain ADD note int DEFAULT 7;
+            CREATE TABLE "a, ""b""" ()''')
+        self.assert_whole(copy)
+        self.assertEqual(value(copy, "SHOW TimeZone"), "Asia/Tokyo")
+
+    def test_text_that_has_no_form_in_utf_8_is_summed_too(self) -> None:
+        for encoding in "SQL_ASCII", "WIN1252":
+            self.name = encoding.lower()
+            for name in self.name, f"{self.name}_copy":
+                self.db.execute(
+                    f"CREATE DATABASE {name} TEMPLATE template0 LOCALE 'C' ENCODING {encoding}")
+            self.create_ledger(db := self.connect())
+            db.execute(r"""ALTER TABLE entries ADD mark text GENERATED ALWAYS AS (E'\x81') STORED;
+                           INSERT INTO entries VALUES (1)""")
+            at_ns = latest(db)
+            archive = open_folder(self.cleanup) / "dump"
+            self.dump(f"--file={archive}")
+            self.psql(f"{self.name}_copy", f"\\include {archive}")
+            self.assertEqual(snapshot(self.connect(f"{self.name}_copy"), at_ns), [1])
+
+    def test_under_row_security_the_checksum_covers_what_the_dump_shows(self) -> None:
+        self.db.execute(FEES.format(QUOTED))
+        backup = self.connect_as_new("backup")
+        self.db.execute("""GRANT pg_read_all_data TO backup;
+                           ALTER TABLE fees ENABLE ROW LEVEL SECURITY;
+                           CREATE POLICY small ON fees USING (amount < 5)""")
+
+        def restored() -> Connection:
+            archive = open_folder(self.cleanup) / "dump"
+            self.dump("--role=backup", "--enable-row-security", "-j3", "-Fd", f"--file={archive}")
+            return self.restore(subprocess.check_output(
+                [pg_config("--bindir") / "pg_restore", "-f-", archive], text=True))
+
+        self.assert_whole(restored())
+        self.db.execute(NEW_RATE)
+        self.assert_refuses(restored(), self.at_ns)
+        checksum = "SELECT checksum FROM spanclock.tally('fees'::regclass, 'amount')"
+        self.assertEqual(value(backup, checksum), 0)  # a table that is left out runs no policy
+        backup.execute("BEGIN; TABLE pg_extension; LOCK fees IN ACCESS SHARE MODE")
+        self.assertNotEqual(shown := value(backup, checksum), 0)
+        self.db.execute("INSERT INTO fees VALUES (7)")
+        self.assertEqual(value(backup, checksum), shown)
+        self.assertEqual(value(self.connect_as_new("outsider"), checksum), 0)
+
+    def test_a_ledger_that_is_left_out_may_be_locked_or_about_to_be(self) -> None:
+        self.other.execute("BEGIN; TABLE entries")
+        locking = self.pool.submit(self.db.execute, "BEGIN; LOCK entries")
+        self.addCleanup(self.other.rollback)
+        wait_until(lambda: value(self.other, "SELECT count(*) FROM pg_locks WHERE NOT granted"),
+                   "the lock's wait")
+        dumps = [self.dump("--exclude-table=entries")]
+        self.other.rollback()
+        locking.result()
+        dumps.append(self.dump("--exclude-table=entries"))
+        self.db.rollback()
+        for dump in dumps:
+            self.assert_whole(self.restore(dump))
+            self.assert_refuses(self.restore(dump + self.dump("-s", "--table=entries")), self.at_ns)
+
+    def test_a_dump_remembers_that_the_extension_was_dropped(self) -> None:
+        self.db.execute("""CALL spanclock.discard_snapshots(); DROP EXTENSION spanclock CASCADE;
+                           ALTER TABLE entries DROP txn""")
+        for db in self.restore(self.dump()), self.db:
+            db.execute("CREATE EXTENSION spanclock")
+            db.execute("BEGIN; CALL spanclock.use_scope('site'); ROLLBACK")
+            db.execute("CALL spanclock.use_scope('site'); CALL spanclock.make_ledger('entries')")
+            self.assert_refuses(db, self.at_ns)
+        later_ns = latest(self.db)
+        self.assertEqual(snapshot(copy := self.restore(self.dump()), later_ns), [1, 9])
+        self.assert_refuses(copy, self.at_ns)
+        self.db.execute("CALL spanclock.discard_snapshots(); DROP EXTENSION spanclock CASCADE")
 
     def test_a_column_s_type_gains_no_attribute_until_a_dump_has_ended(self) -> None:
         self.db.execute("""CREATE TYPE town AS (name text); CREATE DOMAIN towns AS town[];
