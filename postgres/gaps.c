@@ -148,6 +148,18 @@ bool has_discarded_snapshots(void) {
   return false;
 }
 
+int64 discarded_before_ns(void) {
+  const List* gaps = read_gaps();
+  int64 before_ns = 0;
+  for (int i = 0; i < list_length(gaps); ++i) {
+    const Gap* gap = list_nth(gaps, i);
+    if (gap->is_discard) before_ns = Max(before_ns, gap->before_ns);
+  }
+  /* A worker may prepare its transaction, and a discard that waited for that would stop it. */
+  UnlockRelationOid(lock_table(kGaps, NoLock), AccessShareLock);
+  return before_ns;
+}
+
 bool misses_a_discard(Snapshot snapshot) {
   const List* gaps = read_gaps();
   for (int i = 0; i < list_length(gaps); ++i) {

@@ -25,6 +25,9 @@ void end_open_gaps(void);
 
 void refuse_time_in_gap(int64 at_ns);
 
+/* The snapshots of all earlier times were discarded. It is 0 if none were. */
+int64 discarded_before_ns(void);
+
 /* Whether this transaction has called spanclock.discard_snapshots. */
 bool has_discarded_snapshots(void);
 

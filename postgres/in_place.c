@@ -35,12 +35,21 @@ void read_fields(Table which, void* row, size_t size) {
   table_close(table, AccessShareLock);
 }
 
-void set_field(Table which, size_t offset, int64 value) {
+static void write_field(Table which, size_t offset, int64 value, bool only_rises) {
   const Oid id = find_table(which, AccessShareLock);
   if (!OidIsValid(id)) return;
   Relation table = table_open(id, NoLock);
   const Overwrite overwrite = begin_overwrite(table, 0, FirstOffsetNumber);
-  *(int64*)((char*)overwrite.row + overwrite.row->t_hoff + offset) = value;
+  int64* field = (int64*)((char*)overwrite.row + overwrite.row->t_hoff + offset);
+  *field = only_rises ? Max(*field, value) : value;
   end_overwrite(overwrite);
   table_close(table, AccessShareLock);
+}
+
+void set_field(Table which, size_t offset, int64 value) {
+  write_field(which, offset, value, false);
+}
+
+void raise_field(Table which, size_t offset, int64 value) {
+  write_field(which, offset, value, true);
 }

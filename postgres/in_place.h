@@ -21,6 +21,7 @@ HeapTupleHeader row_on(const char* page, OffsetNumber place);
 Overwrite begin_overwrite(Relation table, BlockNumber block, OffsetNumber place);
 void end_overwrite(Overwrite overwrite);
 
-/* For a table of one row of bigints. Both do nothing if the database's version lacks the table. */
+/* For a table of one row of bigints. These do nothing if the database's version lacks the table. */
 void read_fields(Table which, void* row, size_t size);
 void set_field(Table which, size_t offset, int64 value);
+void raise_field(Table which, size_t offset, int64 value);

@@ -1,5 +1,7 @@
 #include "instance.h"
 
+#include <access/xlog.h>
+#include <access/xlog_internal.h>
 #include <catalog/namespace.h>
 #include <catalog/pg_authid.h>
 #include <catalog/pg_namespace.h>
@@ -8,30 +10,36 @@
 #include <fcntl.h>
 #include <fmgr.h>
 #include <miscadmin.h>
+#include <storage/fd.h>
 #include <sys/stat.h>
 
 #include "in_place.h"
 
 typedef struct {
   int64 files;
-  int64 has_given_snapshots;
+  int64 highest_snapshot_ns;
+  int64 used_after; /* a place in the WAL */
 } Instance;
 
-/* PostgreSQL writes PG_VERSION once, and no tool that copies files keeps an inode's birth. */
+/* No tool that copies files keeps an inode's birth. */
+static uint64 hash_inode(const char* path, uint64 seed) {
+  struct statx file = {0};
+  if (statx(AT_FDCWD, path, 0, STATX_INO | STATX_BTIME, &file) != 0)
+    ereport(ERROR, errcode_for_file_access(), errmsg("could not stat file \"%s\": %m", path));
+  const uint64 parts[] = {file.stx_ino, (uint64)file.stx_btime.tv_sec, file.stx_btime.tv_nsec};
+  return hash_bytes_extended((const unsigned char*)parts, sizeof parts, seed);
+}
+
+/* PostgreSQL replaces neither file. It writes to the second at each checkpoint, so that one is
+ * replaced even by a tool that copies back only what has changed. */
 static int64 own_files(void) {
   static uint64 id;
-  if (id != 0) return (int64)id;
-  struct statx file = {0};
-  if (statx(AT_FDCWD, "PG_VERSION", 0, STATX_INO | STATX_BTIME, &file) != 0)
-    ereport(ERROR, errcode_for_file_access(), errmsg("could not stat file \"PG_VERSION\": %m"));
-  const uint64 parts[] = {MyDatabaseId, file.stx_ino, (uint64)file.stx_btime.tv_sec,
-                          file.stx_btime.tv_nsec};
-  id = hash_bytes_extended((const unsigned char*)parts, sizeof parts, 0);
+  if (id == 0) id = hash_inode(XLOG_CONTROL_FILE, hash_inode("PG_VERSION", MyDatabaseId));
   return (int64)id;
 }
 
 static Instance read_instance(void) {
-  Instance instance = {own_files(), true};
+  Instance instance = {own_files(), PG_INT64_MAX, PG_INT64_MAX};
   read_fields(kInstance, &instance, sizeof instance);
   return instance;
 }
@@ -44,6 +52,26 @@ bool is_copy(void) {
 
 void adopt_files(void) { set_field(kInstance, offsetof(Instance, files), own_files()); }
 
+/* Once after each checkpoint is enough, since a base backup begins with one. */
+void note_use_of_files(void) {
+  static int64 noted;
+  const int64 checkpoint = (int64)GetRedoRecPtr();
+  if (checkpoint != noted && read_instance().used_after < checkpoint)
+    raise_field(kInstance, offsetof(Instance, used_after), checkpoint);
+  noted = checkpoint;
+}
+
+bool is_unused_since_base_backup(void) {
+  FILE* label = AllocateFile(BACKUP_LABEL_OLD, "r");
+  if (!label) return false;
+  uint32 high = 0;
+  uint32 low = 0;
+  /* NOLINTNEXTLINE(clang-analyzer-security.insecureAPI.DeprecatedOrUnsafeBufferHandling) */
+  const bool is_read = fscanf(label, "START WAL LOCATION: %X/%X", &high, &low) == 2;
+  FreeFile(label);
+  return !is_read || read_instance().used_after < (int64)((uint64)high << 32 | low);
+}
+
 static const char* const kWasDropped = "spanclock_was_dropped";
 
 bool was_extension_dropped(void) { return OidIsValid(get_namespace_oid(kWasDropped, true)); }
@@ -55,11 +83,11 @@ void note_dropped_extension(void) {
                  "If the extension spanclock is created again, this makes it refuse past times.");
 }
 
-bool may_have_given_snapshots(void) { return read_instance().has_given_snapshots; }
+int64 highest_snapshot_ns(void) { return read_instance().highest_snapshot_ns; }
 
-void note_snapshot(void) {
-  if (!may_have_given_snapshots())
-    set_field(kInstance, offsetof(Instance, has_given_snapshots), true);
+void note_snapshot(int64 at_ns) {
+  if (highest_snapshot_ns() < at_ns)
+    raise_field(kInstance, offsetof(Instance, highest_snapshot_ns), at_ns);
 }
 
 PG_FUNCTION_INFO_V1(sql_own_files);

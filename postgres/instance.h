@@ -9,11 +9,16 @@
 bool is_copy(void);
 void adopt_files(void);
 
+/* A copy that has not used the clock leaves no trace in its own copies. So a server that was made
+ * by a base backup knows that its source was no such copy only if a later use has reached it. */
+void note_use_of_files(void);
+bool is_unused_since_base_backup(void);
+
 /* The gaps go with the extension, so this leaves an empty schema behind. Unlike a setting, that is
  * part of a plain dump, and the database's owner can restore it. */
 void note_dropped_extension(void);
 bool was_extension_dropped(void);
 
-/* Whether read_at may ever have returned here. */
-bool may_have_given_snapshots(void);
-void note_snapshot(void);
+/* read_at has returned for no later time here. */
+int64 highest_snapshot_ns(void);
+void note_snapshot(int64 at_ns);

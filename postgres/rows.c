@@ -183,14 +183,15 @@ static bool has_own_number(const TriggerData* insert) {
          DatumGetInt64(slot_getattr(insert->tg_trigslot, column, &is_null)) == txn_number_if_any();
 }
 
-/* A subscriber to the stamps gives no snapshots, so if it never has, a publisher's rows change
- * none. The floor makes the first snapshot after a takeover wait for them. */
+/* A subscriber to the stamps gives no snapshots, so if it has discarded any that it gave, a
+ * publisher's rows change none. The floor makes the first snapshot after a takeover wait for them.
+ */
 static bool takes_published_rows(void) {
   static LocalTransactionId allowed_in;
   if (!IsLogicalWorker()) return false;
   if (allowed_in == MyProc->lxid) return true;
   announce_published_stamps();
-  if (!subscribes_to_stamps() || may_have_given_snapshots()) return false;
+  if (!subscribes_to_stamps() || highest_snapshot_ns() >= discarded_before_ns()) return false;
   allowed_in = MyProc->lxid;
   return true;
 }
@@ -221,5 +222,6 @@ Datum sql_refuse_change(PG_FUNCTION_ARGS) {
           errmsg("this statement would change past snapshots of the ledger \"%s\"",
                  RelationGetRelationName(change->tg_relation)),
           errhint("Only add rows, and leave the column txn to its default. A publication that "
-                  "feeds a ledger must leave that column out."));
+                  "feeds a ledger must leave that column out. A subscriber to spanclock.commits "
+                  "that has given snapshots takes it after CALL spanclock.discard_snapshots()."));
 }

@@ -61,11 +61,13 @@ BEGIN
 END $$;
 
 -- One row, which instance.c describes and overwrites in place.
-CREATE TABLE spanclock.instance (files bigint NOT NULL, has_given_snapshots bigint NOT NULL);
+CREATE TABLE spanclock.instance (
+  files bigint NOT NULL, highest_snapshot_ns bigint NOT NULL, used_after bigint NOT NULL);
 CREATE FUNCTION spanclock.own_files() RETURNS bigint
 LANGUAGE c AS 'MODULE_PATHNAME', 'sql_own_files';
 INSERT INTO spanclock.instance
-  SELECT spanclock.own_files(), (closed_ns <> -1)::int FROM spanclock.marks
+  SELECT spanclock.own_files(), closed_ns, pg_current_wal_insert_lsn() - '0/0'::pg_lsn
+  FROM spanclock.marks
   ORDER BY ctid LIMIT 1;  -- a subscriber may have its publisher's marks too
 DROP FUNCTION spanclock.own_files;
 

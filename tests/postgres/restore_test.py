@@ -245,6 +245,12 @@ class Restore(LedgerCase):
         copy = self.restore(f"{self.dump()} INSERT INTO spanclock.commits VALUES ({high}, 1);")
         self.assertGreater(value(copy, "SELECT spanclock.txn()"), high)
 
+    def test_an_earlier_release_s_small_numbers_stay_small(self) -> None:
+        copy = self.restore(
+            "CREATE EXTENSION spanclock; INSERT INTO spanclock.commits VALUES (7, 1)")
+        copy.execute("CALL spanclock.use_scope('site')")
+        self.assertLess(value(copy, "SELECT spanclock.txn()"), 2**31)
+
     def test_a_sequence_that_is_set_back_changes_nothing(self) -> None:
         self.db.execute("SELECT setval('spanclock.txn_numbers', 1, false)")
         self.connect().execute("INSERT INTO entries VALUES (2)")

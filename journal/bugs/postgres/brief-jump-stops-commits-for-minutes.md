@@ -8,6 +8,6 @@ though the host was right again after a sync. 0.3.0 did so too.
 **Fix.** Time is closed only up to the last sync, unless a snapshot asks for more. This first worked that moment out from the span's width, which
 [failed for small jumps and good oscillators](jump-stops-commits-with-good-oscillators.md).
 
-**Left.** A snapshot that was given during a jump must still stay final.
+**Left.** A snapshot that was given during a jump must [still stay final](../../what-a-database-cannot-tell.md).
 
 **Test.** The case `brief_jump_stops_commits_for_minutes`.

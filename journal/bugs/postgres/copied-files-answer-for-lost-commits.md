@@ -7,7 +7,9 @@ Found by an earlier fixer, a model, by reading. A backup that was started with n
 **Fix.** The database remembers its own id, and the inode and birth time of the server's `PG_VERSION`. A change counts as a promotion. A snapshot of
 the whole disk keeps all three, and still can't be told from a crash.
 
+A backup that `rsync` copied back kept `PG_VERSION` too, since that never changes. So `global/pg_control`, which changes at each checkpoint, now counts as well.
+
 **Cost.** A moved folder, or a database made from a template that has the extension, refuses the times from its last snapshot to its first use, until
 `reopen_last_promotion`.
 
-**Test.** The case `copied_files_answer_for_lost_commits`.
+**Tests.** The cases `copied_files_answer_for_lost_commits` and `files_copied_back_answer_for_lost_commits`. `rewound_primary_changes_snapshot` tries `pg_rewind` in four ways, and found nothing wrong.

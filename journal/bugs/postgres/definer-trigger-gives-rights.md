@@ -16,3 +16,6 @@ misses [the next hole](deleting-stamps-runs-owners-code.md).
 
 **Tests.** The case `definer_trigger_gives_rights`, and `tests/postgres/rights_test.py`; `update_test.py` plants a trigger
 before the update.
+
+**Before the update.** Since 0.6.0 the library refuses such a trigger in a database that is still at version 2, as `test_no_role_plants_a_trigger_with_a_superuser_s_rights` shows.
+[Other holes stay](../../what-a-database-cannot-tell.md) until the update.

@@ -14,3 +14,6 @@ That was weighed and not built, as it would risk a wrong answer to cure a refusa
 **Fix, in version 4.** The database notes its first `read_at`. Until then a subscriber to the stamps takes the publisher's rows, whatever else was
 done there. Its takeover reads every ledger for the stamps. A role that calls `read_at` before the subscription still stops it, as it must: the rows
 would change that snapshot. So does an update of a database that was in use.
+
+At first only a new seed helped then. Now the note is of the highest time that was read, and the rows come in once a superuser's `discard_snapshots` covers it. That costs a `read_at` of a new time
+one more small record in the WAL, and the subscriber its past. `test_unless_a_superuser_has_discarded_it_since` shows it.

@@ -8,6 +8,6 @@ Found by a tester of the fixes to subscribers and dumps, a model. A `two_phase` 
 
 **Cost.** Until such a transaction ends, every snapshot waits. `use_scope` [no longer does](use-scope-stops-two-phase-subscriber.md).
 
-**Left.** One that was prepared before the update to version 3 has no floor.
+**Under version 2** no trigger announces it. There `read_at` waits for each transaction that has written to the stamps without locking the scope, as only a worker or a deletion does. The update waits for them too.
 
-**Test.** The case `prepared_on_subscriber_changes_snapshot`.
+**Test.** The case `prepared_on_subscriber_changes_snapshot`, and `test_under_version_2_snapshots_wait_for_what_a_worker_has_prepared`.

@@ -1,7 +1,7 @@
 # Restores that differed passed for whole
 
 Found by the tester of the extension's version 4, a model. A restore that broke off and was run again gave [10, 10] for [10]. After a helper's signs were reversed, a restored ledger of double entries
-had its debits and credits swapped. 0.5.0 is wrong in both.
+had its debits and credits swapped. The tester of clients and connectors, a model too, then got other values for a generated enum. 0.5.0 is wrong in all three.
 
 **Cause.** The check allowed any surplus of rows, for the sake of subscribers. Its checksum added up the generated values without their rows, and left out users' types.
 
@@ -12,4 +12,4 @@ in a database that has subscribed to the stamps, whose takeover refuses the whol
 
 **Left.** A seeding restore that was run twice is not noticed if the database subscribes before its first use. Only an operator's `reopen_last_promotion` then shows its past.
 
-**Tests.** The cases `repeated_restore_doubles_a_snapshot` and `swapped_generated_values_pass_the_checksum`, and `copies_test.py` for two columns of an enum.
+**Tests.** The cases `repeated_restore_doubles_a_snapshot`, `restore_recomputes_generated_enum` and `swapped_generated_values_pass_the_checksum`, and `copies_test.py` for two columns of an enum.

@@ -9,5 +9,7 @@ too, and reopening those would give wrong answers. Telling them apart needs a ne
 
 **Test.** The case `seeded_subscriber_stays_closed`.
 
-**Fix, in version 4.** The manifest tells which gap is the dump's own. Subscribing to the stamps before the first use deletes it, since the takeover's
-gap will cover it. A database that has subscribed twice still keeps the first takeover's gap.
+**Fix, in version 4.** The manifest tells which gap is the dump's own. The first subscription to the stamps deletes it, since the takeover's
+gap will cover it. At first that held only before the first use; `test_a_seeded_subscriber_may_commit_before_it_subscribes` shows the rest.
+
+A database that has subscribed twice keeps the first takeover's gap, on purpose. The operator's word is about the last publisher. The first may have been another, whose commits never all came, and the database looks the same either way.
