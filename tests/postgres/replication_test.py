@@ -115,12 +115,24 @@ class Physical(LedgerCase):
         self.promote()
         assert_dump_has_gap("of_promoted")
 
+    def test_one_commit_after_the_base_backup_lets_its_promotion_be_reopened(self) -> None:
+        self.db.execute("INSERT INTO entries VALUES (1)")
+        with self.standby.connect(self.name) as copy:
+            wait_until(lambda: stamps(copy), "the row")
+        promoted = self.promote()
+        promoted.execute("CALL spanclock.reopen_last_promotion()")
+        self.assertEqual(snapshot(promoted, stamps(self.db)[1]), [1])
+
     def test_only_the_last_promotion_s_gap_is_reopened(self) -> None:
         self.standby.crash()
         first = value(self.db, "CALL spanclock.read_at()")
         self.promote().execute("CALL spanclock.read_at()")
+        parent = self.standby
         self.standby = Postgres(self.cleanup, self.server.program, self.cluster.pages[0],
-                                standby_of=self.standby)
+                                standby_of=parent)
+        with parent.connect(self.name) as db, self.standby.connect(self.name) as copy:
+            db.execute("SELECT spanclock.txn()")
+            wait_until(lambda: value(copy, "SELECT count(*) FROM spanclock.commits"), "the stamp")
         second = latest(self.db)
         promoted = self.promote()
         promoted.execute("CALL spanclock.reopen_last_promotion()")
@@ -132,6 +144,8 @@ class Physical(LedgerCase):
 
 class Logical(LedgerCase):
     """self.db publishes, and self.copy subscribes."""
+
+    settings = ("wal_retrieve_retry_interval = 200ms",)  # the pause between two workers' starts
 
     def subscribe(self, tables: str, two_phase: bool = False) -> None:
         self.copy = self.create_database(f"{self.name}_copy")
@@ -191,6 +205,22 @@ class Logical(LedgerCase):
         wait_until(lambda: 2 in stamps(self.copy) or not value(
             self.copy, "SELECT subenabled FROM pg_subscription"), "the row or its refusal")
         self.assertNotIn(2, stamps(self.copy))
+
+    def test_unless_a_superuser_has_discarded_it_since(self) -> None:
+        self.subscribe("entries (amount)")
+        self.copy.execute("CALL spanclock.discard_snapshots()")
+        at_ns = value(self.copy, "CALL spanclock.read_at()")
+        self.publish("entries, spanclock.commits")
+        self.db.execute("INSERT INTO entries VALUES (2)")
+        wait_until(lambda: not value(self.copy, "SELECT bool_or(subenabled) FROM pg_subscription"),
+                   "the refusal")
+        self.copy.execute("CALL spanclock.discard_snapshots()")
+        self.copy.execute(f"ALTER SUBSCRIPTION {self.name} ENABLE")
+        wait_until(lambda: 2 in stamps(self.copy), "the row")
+        self.publish("entries (amount)")
+        self.copy.execute("CALL spanclock.reopen_last_promotion()")
+        self.assertRaises(errors.SnapshotTooOld, snapshot, self.copy, at_ns)
+        self.assertEqual(snapshot(self.copy, latest(self.copy)), [1, 2])
 
     def test_a_subscriber_to_numbers_without_stamps_refuses_snapshots(self) -> None:
         self.subscribe("entries (amount)")
@@ -300,12 +330,31 @@ class Logical(LedgerCase):
         self.copy.execute("ALTER EXTENSION spanclock UPDATE")
         self.assertEqual(self.scope_after("site"), "site")
 
-    def update_beside_a_prepared_stamp(self, version: str) -> None:
+    def prepare_a_stamp_on_both(self, version: str) -> None:
         self.version = version
         self.subscribe("spanclock.commits", two_phase=True)
         propose_entry(self.db, 2)
         self.db.execute("PREPARE TRANSACTION 'transfer'")
         wait_until(lambda: value(self.db, "SELECT count(*) FROM pg_prepared_xacts") == 2, "it")
+
+    def test_under_version_2_snapshots_wait_for_what_a_worker_has_prepared(self) -> None:
+        self.prepare_a_stamp_on_both("2")
+        self.publish("entries (amount)")
+        self.copy.execute("SET lock_timeout = '100ms'")
+        try:
+            self.assertRaises(errors.LockNotAvailable, snapshot, self.copy, latest(self.copy))
+        finally:
+            self.copy.execute("RESET lock_timeout")
+            self.db.execute("COMMIT PREPARED 'transfer'")
+        self.assertEqual(snapshot(self.copy, at_ns := latest(self.copy)), [1])
+        propose_entry(self.copy, 3)
+        self.copy.execute("PREPARE TRANSACTION 'own'")
+        self.addCleanup(self.copy.execute, "ROLLBACK PREPARED 'own'")
+        self.copy.execute("SET lock_timeout = '5s'")
+        self.assertEqual(snapshot(self.copy, at_ns), [1])
+
+    def update_beside_a_prepared_stamp(self, version: str) -> None:
+        self.prepare_a_stamp_on_both(version)
         update = "ALTER EXTENSION spanclock UPDATE"
         self.copy.execute("SET deadlock_timeout = '20ms'; SET lock_timeout = '300ms'")
         self.assertRaises(errors.LockNotAvailable, self.copy.execute, update)
@@ -343,6 +392,25 @@ class Logical(LedgerCase):
                           "INSERT INTO entries TABLE entries")
         copy.execute("CALL spanclock.reopen_last_promotion()")
         self.assertEqual(snapshot(copy, at_ns), [0, 1, 2])
+
+    def test_a_seeded_subscriber_may_commit_before_it_subscribes(self) -> None:
+        self.db.execute("INSERT INTO entries VALUES (1)")
+        self.db.execute("CREATE PUBLICATION p FOR TABLE entries, spanclock.commits")
+        self.db.execute("SELECT pg_create_logical_replication_slot('used', 'pgoutput')")
+        dump = self.dump()
+        self.db.execute("INSERT INTO entries VALUES (2)")
+        at_ns = latest(self.db)
+        copy = self.create_database("used")
+        self.psql("used", f"{dump} INSERT INTO public.entries VALUES (3)")
+        self.assertGreater(value(copy, "SELECT spanclock.txn()"),
+                           value(self.db, "SELECT spanclock.txn()") + 10**12)
+        copy.execute(f"""CREATE SUBSCRIPTION used CONNECTION '{self.server.conninfo(self.name)}'
+                         PUBLICATION p WITH (create_slot = false, copy_data = false)""")
+        self.addCleanup(copy.execute, "DROP SUBSCRIPTION IF EXISTS used")
+        wait_until(lambda: 2 in stamps(copy), "the row")
+        copy.execute("DROP SUBSCRIPTION used")
+        copy.execute("CALL spanclock.reopen_last_promotion()")
+        self.assertEqual(snapshot(copy, at_ns), [1, 2])
 
     def test_a_publication_of_all_tables_hinders_nothing(self) -> None:
         self.db.execute("CREATE PUBLICATION everything FOR ALL TABLES")
