@@ -6,8 +6,7 @@ them. In the control it also names spanclock.manifest, which no manual mentions.
 import subprocess
 import sys
 
-import psycopg
-from pg import databases, present, snapshot, where
+from pg import answer, databases, present, snapshot, where
 from world import verdict
 
 control = sys.argv[1:] == ["control"]
@@ -23,8 +22,5 @@ with databases() as (world, server):
     db = new.connect()
     db.execute("CREATE EXTENSION spanclock")
     subprocess.run([where("bindir") / "pg_restore", "-e", "-d", new.dsn], input=dump, check=True)
-    try:
-        after = snapshot(db, at)
-    except psycopg.errors.SnapshotTooOld as error:
-        after = error.diag.message_primary
+    after = answer(db, at)
 verdict(after != before, f"the original gave {before}, and the restored database: {after}")

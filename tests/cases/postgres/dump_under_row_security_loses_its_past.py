@@ -5,8 +5,7 @@ every row, dumps with --enable-row-security. In the control a superuser makes th
 import subprocess
 import sys
 
-import psycopg
-from pg import databases, present, snapshot, where
+from pg import answer, databases, present, snapshot, where
 from world import verdict
 
 control = sys.argv[1:] == ["control"]
@@ -25,8 +24,5 @@ with databases() as (world, server):
     dump = subprocess.check_output([where("bindir") / "pg_dump", *options])
     subprocess.run([where("bindir") / "pg_restore", "-e", "-d", new.dsn], input=dump, check=True)
     db = new.connect()
-    try:
-        after = snapshot(db, at)
-    except psycopg.errors.SnapshotTooOld as error:
-        after = error.diag.message_primary
+    after = answer(db, at)
 verdict(after != before, f"the original gave {before}, and the restored database: {after}")

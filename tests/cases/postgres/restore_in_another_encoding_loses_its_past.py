@@ -2,11 +2,11 @@
 Trigger: a LATIN1 database moves to UTF8, and a generated column holds a letter with an accent.
 Every value comes out the same. In the control both databases are in UTF8."""
 
-import subprocess
 import sys
 
 import psycopg
-from pg import databases, present, snapshot, where
+from pg import answer, databases, present, snapshot
+from pg_scenes import dump, restore
 from world import verdict
 
 control = sys.argv[1:] == ["control"]
@@ -24,11 +24,6 @@ with databases() as (world, server):
     db.execute("CALL spanclock.make_ledger('entries')")
     db.execute("INSERT INTO entries VALUES (10, %s)", ["Müller"])
     before = snapshot(db, at := present(db))
-    dump = subprocess.check_output([where("bindir") / "pg_dump", "-Fc", dsn])
-    subprocess.run([where("bindir") / "pg_restore", "-e", "-d", new.dsn], input=dump, check=True)
-    db = new.connect()
-    try:
-        after = snapshot(db, at)
-    except psycopg.errors.SnapshotTooOld as error:
-        after = error.diag.message_primary
+    db = restore(dump(dsn), new)
+    after = answer(db, at)
 verdict(after != before, f"the original gave {before}, and the restored database: {after}")

@@ -5,11 +5,11 @@ raised. The guard doesn't see the helper, and the manifest's checksum leaves out
 In the control the column is text."""
 
 import contextlib
-import subprocess
 import sys
 
 import psycopg
-from pg import databases, present, where
+from pg import databases, present
+from pg_scenes import dump, restore
 from world import verdict
 
 TYPE = "text" if sys.argv[1:] == ["control"] else "size"
@@ -33,8 +33,7 @@ with databases() as (world, server):
     before = sizes(db, at := present(db))
     with contextlib.suppress(psycopg.errors.IntegrityConstraintViolation):
         db.execute(LIMIT.format(1000))
-    dump = subprocess.check_output([where("bindir") / "pg_dump", "-Fc", old.dsn])
-    subprocess.run([where("bindir") / "pg_restore", "-e", "-d", new.dsn], input=dump, check=True)
+    restore(dump(old.dsn), new)
     try:
         after = sizes(new.connect(), at)
     except psycopg.errors.SnapshotTooOld:

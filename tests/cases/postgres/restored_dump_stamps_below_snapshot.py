@@ -4,13 +4,12 @@ Trigger: the host's clocks jump 8 s ahead, and a snapshot is taken before the ne
 sync, the database is dumped and restored, and takes a commit. In the control the clocks don't
 jump."""
 
-import signal
-import subprocess
 import sys
 
 import psycopg
-from pg import databases, present, snapshot, where
-from world import MS, World, until, verdict
+from pg import databases, present, snapshot
+from pg_scenes import dump, restore, snapshot_during_jump
+from world import MS, World, verdict
 
 JUMP = 0 if sys.argv[1:] == ["control"] else 8000 * MS
 
@@ -18,20 +17,10 @@ with databases(hosts=("h1", "h2"), prepare=World.software_clocks) as (world, ser
     old, new = server("a"), server("b", host="h2")
     db = old.ledger()
     db.execute("INSERT INTO entries VALUES (10)")
-    world.signal(signal.SIGSTOP, "h1")  # which only keeps the next sync from coming first
-    world.jump("h1", counters=JUMP, wall=JUMP)
-    shown = snapshot(db, at := present(db))
-    world.signal(signal.SIGCONT, "h1")
-
-    def is_right():
-        own, other = world.now("h1"), world.now("h2")
-        return bool(own and other and own[1] - own[0] < 10 * MS and own[0] <= other[1])
-
-    until(is_right, 4, "the host did not sync")
-    dump = subprocess.check_output([where("bindir") / "pg_dump", "-Fc", "-d", old.dsn])
+    at, shown = snapshot_during_jump(world, db, JUMP)
+    archive = dump(old.dsn)
     old.crash()
-    subprocess.run([where("bindir") / "pg_restore", "-e", "-d", new.dsn], input=dump, check=True)
-    db = new.connect()
+    db = restore(archive, new)
     try:
         present(db)
         db.execute("INSERT INTO entries VALUES (20)")

@@ -4,11 +4,11 @@ Trigger: the publisher moves to a new server by pg_dump, with no writes meanwhil
 is pointed there, and refreshed. In the control, spanclock.commits is added to the publication
 again."""
 
-import subprocess
 import sys
 
 import psycopg
-from pg import databases, one, present, snapshot, where
+from pg import databases, one, present, snapshot
+from pg_scenes import dump, restore
 from world import until, verdict
 
 control = sys.argv[1:] == ["control"]
@@ -25,10 +25,9 @@ with databases() as (world, server):
     db.execute("CALL spanclock.use_scope('cluster')")
     db.execute(f"CREATE SUBSCRIPTION books CONNECTION '{old.dsn}' PUBLICATION books")
     until(lambda: one(db, READY), 30, "no first copy")
-    dump = subprocess.check_output([where("bindir") / "pg_dump", "-Fc", "-d", old.dsn])
+    archive = dump(old.dsn)
     old.crash()
-    subprocess.run([where("bindir") / "pg_restore", "-e", "-d", new.dsn], input=dump, check=True)
-    publisher = new.connect()
+    publisher = restore(archive, new)
     present(publisher)
     if control:
         publisher.execute(f"ALTER PUBLICATION books SET TABLE {TABLES}")

@@ -4,15 +4,14 @@ Trigger: a subscriber is restored from its dump, and the restore is ended with s
 the manual says. Its subscription is dropped later, when the publisher is lost. In the control the
 clock is not read before the drop."""
 
-import subprocess
 import sys
 
 import psycopg
-from pg import databases, one, present, snapshot, where
-from world import until, verdict
+from pg import databases, present, snapshot
+from pg_scenes import dump, fed_subscriber, restore
+from world import verdict
 
 control = sys.argv[1:] == ["control"]
-ROWS = "SELECT count(*) FROM entries JOIN spanclock.commits USING (txn)"
 
 
 def answer(db, at):
@@ -24,17 +23,10 @@ def answer(db, at):
 
 with databases() as (world, server):
     source, old, new = server("a"), server("b", "wal_retrieve_retry_interval = 200ms"), server("c")
-    publisher, db = source.ledger(), old.connect()
-    publisher.execute("CREATE PUBLICATION books FOR TABLE entries, spanclock.commits")
-    db.execute("CREATE EXTENSION spanclock; CREATE TABLE entries (amount int, txn bigint)")
-    db.execute("CALL spanclock.use_scope('cluster')")
-    db.execute(f"CREATE SUBSCRIPTION books CONNECTION '{source.dsn}' PUBLICATION books")
-    publisher.execute("INSERT INTO entries VALUES (10)")
-    until(lambda: one(db, ROWS) == 1, 30, "no row")
-    dump = subprocess.check_output([where("bindir") / "pg_dump", "-Fc", "-d", old.dsn])
+    publisher, db = fed_subscriber(source, old)
+    archive = dump(old.dsn)
     old.crash()
-    subprocess.run([where("bindir") / "pg_restore", "-e", "-d", new.dsn], input=dump, check=True)
-    db = new.connect()
+    db = restore(archive, new)
     if not control:
         present(db)
     publisher.execute("INSERT INTO entries VALUES (20)")

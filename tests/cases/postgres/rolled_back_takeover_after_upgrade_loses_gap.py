@@ -6,23 +6,17 @@ transaction that is rolled back, and is run for good later. In the control there
 import sys
 
 import psycopg
-from pg import databases, one, present, snapshot, upgrade
-from world import until, verdict
+from pg import databases, present, snapshot, upgrade
+from pg_scenes import fed_subscriber
+from world import verdict
 
 control = sys.argv[1:] == ["control"]
-ROWS = "SELECT count(*) FROM entries JOIN spanclock.commits USING (txn)"
 TAKE_OVER = """ALTER SUBSCRIPTION books SET (slot_name = NONE); DROP SUBSCRIPTION books;
                SELECT spanclock.now()"""
 
 with databases() as (world, server):
     source, old, new = server("a"), server("b", "wal_retrieve_retry_interval = 200ms"), server("c")
-    publisher, db = source.ledger(), old.connect()
-    publisher.execute("CREATE PUBLICATION books FOR TABLE entries, spanclock.commits")
-    db.execute("CREATE EXTENSION spanclock; CREATE TABLE entries (amount int, txn bigint)")
-    db.execute("CALL spanclock.use_scope('cluster')")
-    db.execute(f"CREATE SUBSCRIPTION books CONNECTION '{source.dsn}' PUBLICATION books")
-    publisher.execute("INSERT INTO entries VALUES (10)")
-    until(lambda: one(db, ROWS) == 1, 30, "no row")
+    publisher, db = fed_subscriber(source, old)
     upgrade(old, new)
     db = new.connect()
     if not control:

@@ -5,7 +5,8 @@ is rolled back. The second try has the right type. The control makes only the se
 import sys
 
 import psycopg
-from pg import databases, one, present, snapshot
+from pg import databases
+from pg_scenes import clerk_and_bystander, stamp_beside
 from world import verdict
 
 TRY = """BEGIN;
@@ -16,11 +17,7 @@ TRY = """BEGIN;
          COMMIT"""
 
 with databases() as (world, server):
-    pg = server("a")
-    bystander = pg.connect()
-    bystander.execute("CREATE EXTENSION spanclock; CREATE USER clerk")
-    bystander.execute("CALL spanclock.use_scope('cluster'); CREATE SCHEMA AUTHORIZATION clerk")
-    db = psycopg.connect(pg.dsn.replace("user=postgres", "user=clerk"), autocommit=True)
+    db, bystander = clerk_and_bystander(server("a"))
     db.execute(
         "CREATE TABLE entries (amount bigint, booked_ns numeric) PARTITION BY RANGE (amount)"
     )
@@ -33,14 +30,5 @@ with databases() as (world, server):
         except psycopg.errors.DatatypeMismatch as error:
             print("first try:", error.diag.message_primary)
             db.execute("ROLLBACK")
-    try:
-        db.execute(TRY.format(part="loaded", type="numeric"))
-        outcome = f"attached {len(snapshot(db, present(db)))} rows"
-    except psycopg.Error as error:
-        outcome = str(error).splitlines()[0]
-    try:
-        one(bystander, "SELECT pg_sleep(1)")
-        ended = None
-    except psycopg.Error as error:
-        ended = str(error).splitlines()[0]
+    outcome, ended = stamp_beside(bystander, db, TRY.format(part="loaded", type="numeric"))
 verdict(bool(ended), f"second try: {outcome}; another session: {ended or 'goes on'}")

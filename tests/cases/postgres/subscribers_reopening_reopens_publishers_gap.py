@@ -8,6 +8,7 @@ import sys
 
 import psycopg
 from pg import Server, databases, one, present, snapshot, where
+from pg_scenes import standby_that_misses_a_commit
 from world import until, verdict
 
 TABLES = "TABLE entries, spanclock.commits, spanclock.gaps, spanclock.timescale"
@@ -24,12 +25,7 @@ def answer(server: Server, at: int) -> object:
 with databases() as (world, server):
     # An asynchronous standby misses a commit that a snapshot has shown, and is promoted.
     first = server("a")
-    db = first.ledger()
-    db.execute("INSERT INTO entries VALUES (10)")
-    second = server("b", copy_of=first)
-    second.crash()
-    db.execute("INSERT INTO entries VALUES (20)")
-    shown = snapshot(db, at := present(db))
+    second, at, shown = standby_that_misses_a_commit(server, first)
     first.crash()
     second.start()
     old = second.connect()

@@ -4,11 +4,11 @@ Trigger: in a ledger of double entries, the column's function calls a helper, wh
 signs is then reversed. In the control the helper only gets other words, which is noticed."""
 
 import contextlib
-import subprocess
 import sys
 
 import psycopg
-from pg import databases, present, where
+from pg import databases, present
+from pg_scenes import dump, restore
 from world import verdict
 
 HELPER = """CREATE OR REPLACE FUNCTION word(plus bool) RETURNS text IMMUTABLE
@@ -31,8 +31,7 @@ with databases() as (world, server):
     before = sides(db, at := present(db))
     with contextlib.suppress(psycopg.errors.IntegrityConstraintViolation):
         db.execute(HELPER.format(*words))
-    dump = subprocess.check_output([where("bindir") / "pg_dump", "-Fc", old.dsn])
-    subprocess.run([where("bindir") / "pg_restore", "-e", "-d", new.dsn], input=dump, check=True)
+    restore(dump(old.dsn), new)
     try:
         after = sides(new.connect(), at)
     except psycopg.errors.SnapshotTooOld:

@@ -6,11 +6,11 @@ read before that is refreshed. In the control the refresh comes first."""
 import sys
 
 import psycopg
-from pg import databases, one, present, snapshot, upgrade
-from world import until, verdict
+from pg import databases, present, snapshot, upgrade
+from pg_scenes import fed_subscriber
+from world import verdict
 
 control = sys.argv[1:] == ["control"]
-ROWS = "SELECT count(*) FROM entries JOIN spanclock.commits USING (txn)"
 
 
 def resume(db: psycopg.Connection) -> None:
@@ -21,13 +21,7 @@ def resume(db: psycopg.Connection) -> None:
 
 with databases() as (world, server):
     source, old, new = server("a"), server("b"), server("c", "wal_retrieve_retry_interval = 200ms")
-    publisher, db = source.ledger(), old.connect()
-    publisher.execute("CREATE PUBLICATION books FOR TABLE entries, spanclock.commits")
-    db.execute("CREATE EXTENSION spanclock; CREATE TABLE entries (amount int, txn bigint)")
-    db.execute("CALL spanclock.use_scope('cluster')")
-    db.execute(f"CREATE SUBSCRIPTION books CONNECTION '{source.dsn}' PUBLICATION books")
-    publisher.execute("INSERT INTO entries VALUES (10)")
-    until(lambda: one(db, ROWS) == 1, 30, "no row")
+    publisher, db = fed_subscriber(source, old)
     upgrade(old, new)
     db = new.connect()
     present(db)
