@@ -12,6 +12,7 @@
 #include <miscadmin.h>
 #include <storage/fd.h>
 #include <sys/stat.h>
+#include <utils/pg_lsn.h>
 
 #include "in_place.h"
 
@@ -64,12 +65,13 @@ void note_use_of_files(void) {
 bool is_unused_since_base_backup(void) {
   FILE* label = AllocateFile(BACKUP_LABEL_OLD, "r");
   if (!label) return false;
-  uint32 high = 0;
-  uint32 low = 0;
+  char start[MAXFNAMELEN] = "";
   /* NOLINTNEXTLINE(clang-analyzer-security.insecureAPI.DeprecatedOrUnsafeBufferHandling) */
-  const bool is_read = fscanf(label, "START WAL LOCATION: %X/%X", &high, &low) == 2;
+  const bool is_read = fscanf(label, "START WAL LOCATION: %17s", start) == 1;
   FreeFile(label);
-  return !is_read || read_instance().used_after < (int64)((uint64)high << 32 | low);
+  bool is_bad = false;
+  const int64 start_lsn = (int64)pg_lsn_in_internal(start, &is_bad);
+  return !is_read || is_bad || read_instance().used_after < start_lsn;
 }
 
 static const char* const kWasDropped = "spanclock_was_dropped";

@@ -7,7 +7,7 @@ import unittest
 
 from fixtures import LedgerCase, latest, propose_entry, snapshot, stamps
 from psycopg import errors
-from servers import Connection, value, wait_until
+from servers import value, wait_until
 
 
 class Logical(LedgerCase):
@@ -278,7 +278,8 @@ class Logical(LedgerCase):
         wait_until(lambda: 2 in stamps(copy), "the row")
         copy.execute("DROP SUBSCRIPTION used")
         copy.execute("CALL spanclock.reopen_last_promotion()")
-        self.assertEqual(snapshot(copy, at_ns), [1, 2])
+        self.assertRaises(errors.SnapshotTooOld, snapshot, copy, at_ns)  # the dump's gap stays
+        self.assertEqual(snapshot(copy, latest(copy)), [1, 2, 3])
 
     def test_a_publication_of_all_tables_hinders_nothing(self) -> None:
         self.db.execute("CREATE PUBLICATION everything FOR ALL TABLES")

@@ -7,4 +7,4 @@ showed [10]. No release had this.
 
 **Fix.** The transaction that subscribes writes the note too. It does so as it commits, because the note outlasts a rollback and would then close the past of a database that never subscribed.
 
-**Tests.** The case `copy_of_unfed_subscriber_gives_empty_past`, and for the rollback `test_a_subscription_that_is_rolled_back_leaves_the_past_open` in `replication_test.py`.
+**Tests.** The case `copy_of_unfed_subscriber_gives_empty_past`, and for the rollback `test_a_subscription_that_is_rolled_back_leaves_the_past_open` in `subscription_test.py`.

@@ -19,5 +19,5 @@ each restored database that subscribes to anything.
 restored one: a new database, whose snapshots never change, and whose ledgers [refuse the publisher's rows](ended-restore-stops-subscription.md) once it is in use. A table that keeps numbers
 under another name than `txn`, beside a ledger, is not seen.
 
-**Tests.** The case `dormant_subscription_changes_snapshot`, and two tests of a subscription without tables in `replication_test.py`. The case `subscriber_takes_over_with_fewer_rows` demanded a
+**Tests.** The case `dormant_subscription_changes_snapshot`, and two tests of a subscription without tables in `subscription_test.py`. The case `subscriber_takes_over_with_fewer_rows` demanded a
 snapshot from a restored subscriber that still had its subscription. It now drops that first, as it does for the others.

@@ -11,4 +11,4 @@ chose the site's, the subscriber had that too. 0.3.0 passes the case.
 
 **Left.** The update takes a subscriber's only row for a copy, since version 2 treated it so.
 
-**Tests.** The case `publisher_changes_subscribers_scope`, and `tests/postgres/replication_test.py`.
+**Tests.** The case `publisher_changes_subscribers_scope`, and `tests/postgres/subscription_test.py`.

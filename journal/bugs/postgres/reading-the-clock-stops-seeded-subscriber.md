@@ -9,4 +9,4 @@ after the subscription checks the stamps and writes the gap as before. It costs 
 
 **Left.** [A use before the subscription, or a stamp of its own](ended-restore-stops-subscription.md).
 
-**Tests.** The case `reading_the_clock_stops_seeded_subscriber`, and `test_reading_the_clock_leaves_a_seeded_subscriber_s_ledgers_open` in `replication_test.py`.
+**Tests.** The case `reading_the_clock_stops_seeded_subscriber`, and `test_reading_the_clock_leaves_a_seeded_subscriber_s_ledgers_open` in `subscription_test.py`.

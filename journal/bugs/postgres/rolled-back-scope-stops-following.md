@@ -6,4 +6,4 @@ Found by a tester of the fixes to subscribers and dumps, a model. The subscriber
 
 **Fix.** It records the worker's transaction, and compares that with the row's own. It keeps the one before too, since a worker may roll back.
 
-**Tests.** The case `rolled_back_scope_stops_following`, and `tests/postgres/replication_test.py`.
+**Tests.** The case `rolled_back_scope_stops_following`, and `tests/postgres/subscription_test.py`.

@@ -9,4 +9,4 @@ and [10] once the worker had resumed.
 
 **Left.** Version 1 has no event trigger to notice the command. Other uses of the clock in that transaction still count as the takeover, which only leads to refusals.
 
-**Test.** `test_no_snapshot_rests_on_a_drop_of_the_subscription_that_may_be_rolled_back` in `replication_test.py`.
+**Test.** `test_no_snapshot_rests_on_a_drop_of_the_subscription_that_may_be_rolled_back` in `subscription_test.py`.

@@ -9,7 +9,9 @@ too, and reopening those would give wrong answers. Telling them apart needs a ne
 
 **Test.** The case `seeded_subscriber_stays_closed`.
 
-**Fix, in version 4.** The manifest tells which gap is the dump's own. The first subscription to the stamps deletes it, since the takeover's
-gap will cover it. At first that held only before the first use; `test_a_seeded_subscriber_may_commit_before_it_subscribes` shows the rest.
+**Fix, in version 4.** The manifest tells which gap is the dump's own. Subscribing to the stamps before the first use deletes it, since the takeover's
+gap will cover it.
 
-A database that has subscribed twice keeps the first takeover's gap, on purpose. The operator's word is about the last publisher. The first may have been another, whose commits never all came, and the database looks the same either way.
+**Kept on purpose.** Deleting it in a database in use was tried, and taken back. Such a one may have been restored after a loss, and later subscribe to a server that never had the lost commits.
+Reopening would then change a snapshot. The same goes for the first gap of a database that has subscribed twice: the operator's word is about the last publisher, and the first may have been another.
+In both, a superuser who knows better deletes the row.

@@ -15,4 +15,4 @@ overwritten in place, which logical replication doesn't carry. Nor can a subscri
 
 **Left.** A subscription that was dropped under version 2 leaves no trace.
 
-**Tests.** The case `subscriber_takes_over_with_fewer_rows`, and `tests/postgres/replication_test.py`.
+**Tests.** The case `subscriber_takes_over_with_fewer_rows`, and `tests/postgres/subscription_test.py`.

@@ -9,4 +9,4 @@ update. PostgreSQL saw no deadlock, so both stood until a cancel. The update fro
 
 **Cost.** Replication lags meanwhile, and the update needs a moment when nothing is prepared.
 
-**Tests.** The case `update_stops_two_phase_subscriber`, and the two tests of `update_beside_a_prepared_stamp` in `replication_test.py`.
+**Tests.** The case `update_stops_two_phase_subscriber`, and the two tests of `update_beside_a_prepared_stamp` in `subscription_test.py`.
