@@ -67,6 +67,21 @@ TEST(UnsavedChange, GivesWayToALostOneWhoseDiskComesBack) {
   for (Index n = 0; n < 3; ++n) EXPECT_EQ(world.quorum(n).roster()->settings, polling(222ms));
 }
 
+// Hosts compare these numbers between branches, so strays must not gain by their takeovers.
+TEST(NumberOfAChange, DoesNotRiseWithTakeovers) {
+  Story world({.members = 3});
+  const uint64_t before = world.quorum(0).changes().saved;
+  for (int n = 0; n < 3; ++n) {
+    const Index old = world.leader();
+    world.pause(old);
+    world.takeover_time();
+    world.resume(old);
+    ASSERT_TRUE(world.calm_down());
+  }
+  ASSERT_THAT(change(world, world.leader(), polling(123ms)), kDone);
+  EXPECT_EQ(world.quorum(world.leader()).changes().saved, before + 1);
+}
+
 TEST(DeposedSteerer, DoesNotDenyAChangeThatItsSuccessorMade) {
   Story world({.members = 3});
   world.pause(0);

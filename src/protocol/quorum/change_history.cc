@@ -56,14 +56,6 @@ void ChangeHistory::count_changes_up_to(uint64_t count) {
   changes = count;
 }
 
-// A change begins only once the one before is saved. So a later steerer is at most one change
-// behind, and at least one epoch on.
-void ChangeHistory::add_change(Epoch epoch) {
-  const Epoch since = std::min(std::max(changed_in, resumed_in), epoch);
-  count_changes_up_to(changes + 1 + (epoch - since));
-  changed_in = epoch;
-}
-
 bool ChangeHistory::lacks(const ChangeHistory& other) const {
   return changes < other.saved || differ_at(*this, other, other.saved);
 }

@@ -5,9 +5,11 @@
 //
 // Histories part only where one is resumed: by the disks, or by a forced election. So a change is
 // named by its number and by the epoch in which its history had last been resumed. A steerer may be
-// replaced while only its own disk has a change, so its successors skip that number. A bare number
-// then tells a host whether a server of the same branch has a saved change.
+// replaced while only its own disk has a change. So it first reserves the number on a majority of
+// disks, and its successors skip that. A bare number then tells a host whether a server of the same
+// branch has a saved change. Between branches, a host goes by which has made more.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -42,13 +44,14 @@ struct ChangeHistory {
   // These came after the encoding was fixed, so they are not among `fields`.
   std::vector<Branch> ancestors;  // the branches before those
   Digest ancestry = 0;            // of `ancestors`, encoded; 0: there are none
-  Epoch changed_in = 0;           // of the last change; 0: not known
+  uint64_t reserved = 0;          // the highest number that a steerer may have used
 
   // All that are known, oldest first.
   std::vector<Branch> all_branches() const;
   void count_changes_up_to(uint64_t count);
-  // Gives a change a higher number than any that the steerer of an earlier epoch can have used.
-  void add_change(Epoch epoch);
+  void reserve_number() { reserved = std::max(changes, reserved) + 1; }
+  // A change's second step needs no reservation, since any steerer would make the same.
+  void add_change() { count_changes_up_to(std::max(changes + 1, reserved)); }
   // Whether `other` has a change that it knows to be saved, and that isn't here.
   bool lacks(const ChangeHistory& other) const;
   // Whether taking this in place of `other` undoes a saved change or a forced election.
