@@ -26,12 +26,21 @@ Graph direct_links(const std::vector<Hearing>& anchors) {
   return graph;
 }
 
-// As in Evidence, a chain takes as many stops in one site as a source does.
+// As in Evidence, a chain takes as many stops in one site as a source does. But none through
+// another site counts between two anchors of a site that can do without one. They would share its
+// length, and hosts go by the second narrowest.
 Graph with_chains(Graph graph, const Set& left, const Sites& sites, const Roster& roster) {
+  Graph mates(graph.size());
+  for (const auto& [site, own] : sites) {
+    if ((own & left).count() <= roster.sources_needed(site)) continue;
+    for (size_t n = 0; n < graph.size(); ++n) mates[n] |= own[n] ? own : Set{};
+  }
   for (const auto& [site, stops] : sites) {
     const size_t needed = roster.sources_needed(site);
-    for (Set& reached : graph) {
+    for (size_t a = 0; a < graph.size(); ++a) {
+      Set& reached = graph[a];
       for (size_t b = 0; b < graph.size(); ++b) {
+        if (mates[a][b] && !stops[a]) continue;
         if (!reached[b] && (reached & graph[b] & stops & left).count() >= needed) reached.set(b);
       }
     }
@@ -63,7 +72,7 @@ std::optional<size_t> worst(const std::vector<Hearing>& anchors, const Graph& gr
     // Of two that are alike, the one that hosts ask far more is the one that they can reach.
     const auto blame = [&](size_t n) {
       const Hearing& one = anchors[n];
-      const int64_t use = (int64_t{one.requests_per_s} + 1) * (one.was_blamed ? 1 : 3);
+      const double use = (one.requests_per_s + 1) * (one.was_blamed ? 1 : 3);
       return std::tuple{(left & ~graph[n]).count(), -use, one.server};
     };
     for (size_t n = 0; n < anchors.size(); ++n) {

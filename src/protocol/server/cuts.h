@@ -18,7 +18,7 @@ struct Hearing {
   ServerId server = 0;
   SiteId site = 0;
   std::optional<std::vector<ServerId>> unheard;  // as in ProbeReply
-  uint32_t requests_per_s = 0;
+  double requests_per_s = 0;
   bool was_blamed = false;
 };
 

@@ -47,6 +47,8 @@ class Routes {
   // Once a frame. `group` are the anchors with no fault of their own.
   Finding review(const Group& group, const Frame& last, const Timeline& line,
                  const Evidence& evidence);
+  // All of its anchors have faults of their own. Should they be cleared, it still pays.
+  void note_paying(SiteId site) { sharing_.erase(site); }
 
  private:
   // What the operator has said of the geography: each site, and whether it is favoured.
