@@ -110,6 +110,32 @@ TEST_F(UtcLog, AStampOutsideTheLogNeedsItsTimescale) {
   EXPECT_EQ(utc({"convert", ns(kNoon), "--timescale", "abc/1"}).code, 2);
 }
 
+// With `recover --trust-wall-clocks`, and references that vote only later in the new era.
+TEST_F(UtcLog, NoEntryIsUsedWhereAnotherEraMayHaveBegun) {
+  const auto is_known = [&](Duration at) { return utc({"convert", ns(kNoon + at)}).code == 0; };
+  write(kNoon, 10s);
+  EXPECT_TRUE(is_known(-1s));
+  EXPECT_TRUE(is_known(11s));
+  EXPECT_FALSE(is_known(14s));
+  write(kNoon + 30s, 10s, 700ms, 2);
+  EXPECT_FALSE(is_known(14s));
+  EXPECT_FALSE(is_known(29s));  // a host that was cut off may have read until then
+  EXPECT_TRUE(is_known(10s));
+  EXPECT_TRUE(is_known(30s));
+  EXPECT_TRUE(is_known(41s));
+}
+
+TEST_F(UtcLog, ACompressedDayHidesNoEraAtMidnight) {
+  write(kMidnight + 900ms, 10s, 0s, 2);
+  const Words early{"convert", ns(kMidnight + 100ms)};
+  EXPECT_EQ(utc(early).code, 0);
+  folder.write("2027-01-06.s1.utc.gz", "\x1f\x8b");
+  EXPECT_EQ(utc(early).code, 1);
+  EXPECT_EQ(utc({"convert", ns(kMidnight + 1s)}).code, 0);
+  EXPECT_THAT(offset_us(kMidnight + 100ms, {"--timescale", "0000000000000abc/2/cluster"}),
+              between(-300, 300));
+}
+
 TEST_F(UtcLog, TheReportHasTheWorstAndEachBreachAndGap) {
   write(kMidnight - 30s, 40s);
   const nlohmann::json calm = report();

@@ -70,6 +70,7 @@ Converted convert(Archive& archive, const Span& stamp) {
   const std::optional<Evidence> first = or_reject(archive.at(stamp.earliest));
   const std::optional<Evidence> last = or_reject(archive.at(stamp.latest));
   if (!first || !last || first->timescale != last->timescale) return {};
+  if (first->era_in_doubt || last->era_in_doubt) return {};
   // UTC goes back at a leap second, so either end may have the outer edge.
   const UtcSpan from = first->offset.utc();
   const UtcSpan to = last->offset.utc();

@@ -218,11 +218,17 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
 Result<std::optional<Evidence>> Archive::at(ClusterTime stamp) {
   if (const auto file = unreadable_.find(day_of(stamp)); file != unreadable_.end())
     return refuse(file->second);
-  TRY(load(day_of(stamp - kReach - kGap), day_of(stamp + kReach + kGap)));
+  const Day first = day_of(stamp - kReach - kGap);
+  const Day last = day_of(stamp + kReach + kGap);
+  TRY(load(first, last));
+  bool any_before = unreadable_.contains(first);
+  bool any_after = unreadable_.contains(last);
   std::optional<Candidate> chosen;
   for (const auto& logs : timescales_) {
     const auto candidate = weigh(logs, stamp);
     if (!candidate) continue;
+    any_before |= candidate->before <= kReach;
+    any_after |= candidate->after <= kReach;
     const bool enclosed = std::max(candidate->before, candidate->after) <= kReach;
     if (!selection_.timescale && !enclosed && candidate->evidence.in_gap) continue;
     if (chosen)
@@ -230,6 +236,11 @@ Result<std::optional<Evidence>> Archive::at(ClusterTime stamp) {
     chosen = candidate;
   }
   if (!chosen) return std::nullopt;
+  if (const auto [near, far] = std::minmax(chosen->before, chosen->after);
+      !selection_.timescale && near > 0ns && far > kReach) {
+    chosen->evidence.era_in_doubt =
+        near > kOverhang || (far == chosen->before ? any_before : any_after);
+  }
   if (!chosen->rests_on_one_server || selection_.trust_one_server) return chosen->evidence;
   lacked_a_server_ = true;
   return std::nullopt;

@@ -34,11 +34,16 @@ struct Evidence {
   RateRange real_per_cluster;
   bool in_gap = false;        // the entries around it are over Archive::kGap apart
   bool contradicted = false;  // entries disagree, so most references were wrong; it spans them all
+  // The stamp lies beyond this era's entries, where another era's stamps may lie too.
+  bool era_in_doubt = false;
 };
 
 class Archive {
  public:
   static constexpr Duration kGap = 5s;
+  // An era reaches this far beyond its first and last entries, unless the logs may show another one
+  // there. Servers listen for longer before they begin one.
+  static constexpr Duration kOverhang = 2s;
   // An entry this far from a stamp is 0.9 s wide, and is not used.
   static constexpr Duration kReach = 1h;
 
