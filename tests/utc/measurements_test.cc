@@ -498,6 +498,59 @@ TEST(Measurements, NeitherOldNorWideSamplesLetAPulsePassWithoutANumber) {
   }
 }
 
+// In an hour the oscillator may drift by 0.36 s, but the samples know its rate far better.
+TEST(Measurements, AStepByOneFastPulseDoesNotPassForDriftWhileTheServerIsDown) {
+  for (const Duration step : {-200ms, 0ms, 62ms}) {
+    Reference reference;
+    reference.set_leap_list(LeapList::needless());
+    const Duration start = (kMidnight - 100h).time_since_epoch();
+    ReferenceNews news;
+    for (Duration raw{}; raw < 1h + 400s; raw += raw == 200s ? 1h : kReferencePeriod) {
+      const Duration moved = raw <= 200s ? 0s : step;
+      const Duration polled = raw - raw % 4s;
+      const Measurement pulse{.error = 2us + polled / 4s % 2 * 1ns,
+                              .age = floor<std::chrono::seconds>(raw - polled) + 7s,
+                              .spread = 4s};
+      const WallReading clocks{.wall = raw + start + moved, .adjusted = start + moved};
+      news = reference.read({.bound = kBound,
+                             .updated = UtcTime{start + polled},
+                             .interval = 4s,
+                             .measurement = pulse,
+                             .is_numbered = raw <= 200s},
+                            1, clocks, clocks, 100);
+      if (raw < 200s) continue;
+      ASSERT_LE(news.value().utc.earliest, UtcTime{raw + start}) << step / 1ms;
+      ASSERT_GE(news->utc.latest, UtcTime{raw + start}) << step / 1ms;
+    }
+    EXPECT_LT(news.value().utc.half_width(), abs(step) + 1ms);
+  }
+}
+
+// With `filter 2`, chronyd shows at 112 s the mean of samples from 96 s and 112 s. The source is at
+// the edge of its bound, which chronyd widens only if the two differ by more.
+TEST(Measurements, AnNtpSourcesMeanReachesBackToItsFirstSample) {
+  Reference reference;
+  reference.set_leap_list(LeapList::needless());
+  const Duration start = (kMidnight - 100h).time_since_epoch();
+  const auto step_at = [](Duration raw) { return raw < 98s ? 0ms : 20ms; };
+  for (Duration raw = 50s; raw < 140s; raw += kReferencePeriod) {
+    const Duration polled = raw - (raw - 16s) % 32s;
+    const Duration mean = (step_at(polled - 16s) + step_at(polled)) / 2;
+    const Duration adjusted = start + 19ms + step_at(raw);
+    const WallReading clocks{.wall = raw + adjusted, .adjusted = adjusted};
+    const Measurement filtered{.ahead = mean,
+                               .error = 20ms + polled / 1s * 1ns,
+                               .age = floor<std::chrono::seconds>(raw - polled) + 9s};
+    const ReferenceNews news = reference.read({.bound = 20ms,
+                                               .updated = UtcTime{start + polled},
+                                               .interval = 32s,
+                                               .measurement = filtered},
+                                              1, clocks, clocks, 100);
+    ASSERT_TRUE(news || raw < 112s);
+    ASSERT_TRUE(!news || news->utc.earliest <= UtcTime{raw + start}) << raw / 1ms;
+  }
+}
+
 TEST(Measurements, AFirstPulseNeedsANumber) {
   Reference reference;
   reference.set_leap_list(LeapList::needless());
