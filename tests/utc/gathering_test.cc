@@ -53,6 +53,16 @@ TEST_F(FirstUpdate, IsBelievedOnceIfItAgreesWithASourceThatWasSeenToMeasure) {
   EXPECT_FALSE(is_vouched_for(2s + 2us, 2s));
 }
 
+TEST_F(FirstUpdate, SoIsOneOnEqualSamplesThatStayYoung) {
+  while (raw < 3s) shows(0ns);
+  EXPECT_TRUE(is_vouched_for(0ns, 0s));
+}
+
+TEST_F(FirstUpdate, NotOneOnASampleThatOnlyGrowsOlder) {
+  for (; raw < 5s; age = floor<std::chrono::seconds>(raw)) shows(0ns);
+  EXPECT_FALSE(is_vouched_for(0ns, 0s));
+}
+
 TEST_F(FirstUpdate, SoIsOneThatStepsTheWallClock) {
   shows(2s + 1us);
   adjusted -= 2s;

@@ -498,6 +498,18 @@ TEST(Measurements, NeitherOldNorWideSamplesLetAPulsePassWithoutANumber) {
   }
 }
 
+// They agree with chronyd's time, which has a number for 200 s.
+Tracking on_pulses(Duration start, Duration raw) {
+  const Duration polled = raw - raw % 4s;
+  return {.bound = kBound,
+          .updated = UtcTime{start + polled},
+          .interval = 4s,
+          .measurement = Measurement{.error = 2us + polled / 4s % 2 * 1ns,
+                                     .age = floor<std::chrono::seconds>(raw - polled) + 7s,
+                                     .spread = 4s},
+          .is_numbered = raw <= 200s};
+}
+
 // In an hour the oscillator may drift by 0.36 s, but the samples know its rate far better.
 TEST(Measurements, AStepByOneFastPulseDoesNotPassForDriftWhileTheServerIsDown) {
   for (const Duration step : {-200ms, 0ms, 62ms}) {
@@ -507,22 +519,32 @@ TEST(Measurements, AStepByOneFastPulseDoesNotPassForDriftWhileTheServerIsDown) {
     ReferenceNews news;
     for (Duration raw{}; raw < 1h + 400s; raw += raw == 200s ? 1h : kReferencePeriod) {
       const Duration moved = raw <= 200s ? 0s : step;
-      const Duration polled = raw - raw % 4s;
-      const Measurement pulse{.error = 2us + polled / 4s % 2 * 1ns,
-                              .age = floor<std::chrono::seconds>(raw - polled) + 7s,
-                              .spread = 4s};
       const WallReading clocks{.wall = raw + start + moved, .adjusted = start + moved};
-      news = reference.read({.bound = kBound,
-                             .updated = UtcTime{start + polled},
-                             .interval = 4s,
-                             .measurement = pulse,
-                             .is_numbered = raw <= 200s},
-                            1, clocks, clocks, 100);
+      news = reference.read(on_pulses(start, raw), 1, clocks, clocks, 100);
       if (raw < 200s) continue;
       ASSERT_LE(news.value().utc.earliest, UtcTime{raw + start}) << step / 1ms;
       ASSERT_GE(news->utc.latest, UtcTime{raw + start}) << step / 1ms;
     }
     EXPECT_LT(news.value().utc.half_width(), abs(step) + 1ms);
+  }
+}
+
+// The cluster's UTC is the lone reference's own, which spans the samples and chronyd's time.
+TEST(Measurements, OldSamplesGiveWayOnlyToASourceThatRulesThemOut) {
+  for (const Duration within : {220ms, 5ms}) {
+    Reference reference;
+    reference.set_leap_list(LeapList::needless());
+    const Duration start = (kMidnight - 100h).time_since_epoch();
+    ReferenceNews news;
+    for (Duration raw{}; raw < 5h + 400s; raw += raw == 200s ? 5h : kReferencePeriod) {
+      const Duration moved = raw <= 200s ? 0ms : -200ms;
+      const WallReading clocks{.wall = raw + start + moved, .adjusted = start + moved};
+      Tracking tracking = on_pulses(start, raw);
+      tracking.is_numbered = true;
+      tracking.numbered_within = within;
+      news = reference.read(tracking, 1, clocks, clocks, 100);
+    }
+    EXPECT_EQ(news.value().state == ReferenceState::good, within == 5ms);
   }
 }
 

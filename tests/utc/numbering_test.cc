@@ -24,8 +24,8 @@ class FirstPulse : public testing::Test {
       const uint32_t index = numbering.next_index();
       numbering.on_source(index < sources.size() ? sources[index] : SourceReply{});
       raw += kReferencePeriod;
-      numbered =
-          numbering.vouches_for(tracking, {.wall = raw + adjusted, .adjusted = adjusted}, agreed());
+      numbered = numbering.vouches_for(tracking, {.wall = raw + adjusted, .adjusted = adjusted},
+                                       agreed(), 100);
     }
     return numbered;
   }
@@ -84,6 +84,17 @@ TEST_F(FirstPulse, AStartOfChronydThatWasWatchedNumbersItThroughLaterUpdates) {
   EXPECT_TRUE(is_numbered());
 }
 
+TEST_F(FirstPulse, ItsNumberLastsUntilSlewsAndDriftMayHaveReachedAnotherSecond) {
+  for (const auto& [slew, lasts] : {std::pair{0us, 4000s}, {760us, 200s}}) {
+    tracking.was_gathering = true;
+    is_numbered();
+    tracking.was_gathering = false;
+    const Duration began = raw;
+    while (is_numbered() && raw < began + 2h) adjusted += slew;
+    EXPECT_LT(abs(raw - began - lasts), 1s);
+  }
+}
+
 TEST_F(FirstPulse, NoListOfReferenceClocksNumbersIt) {
   for (int poll = 0; poll < 5; ++poll) EXPECT_FALSE(after_a_poll());
   for (const Duration ahead : {-900ms, 0ms}) {
@@ -99,6 +110,11 @@ TEST_F(FirstPulse, NorDoesASourceThatAllowsTheNextSecond) {
   for (int poll = 0; poll < 5; ++poll) EXPECT_FALSE(after_a_poll());
 }
 
+TEST_F(FirstPulse, NorOneThatHoldsItAtOneEdgeAndReachesHalfASecondFromIt) {
+  agreed_within = adjusted = 300ms;
+  EXPECT_FALSE(is_numbered());
+}
+
 TEST_F(FirstPulse, TheClustersUtcNumbersItIfItAgreesWhateverElseIsListed) {
   sources.insert(sources.end(), {ntp(std::nullopt), other_clock(450ms)});
   agreed_within = 20ms;
@@ -106,6 +122,16 @@ TEST_F(FirstPulse, TheClustersUtcNumbersItIfItAgreesWhateverElseIsListed) {
     adjusted = step;
     EXPECT_EQ(is_numbered(), step == 0ms);
   }
+}
+
+TEST_F(FirstPulse, TheNarrowerOfTheClustersUtcAndAnNtpSourceDecides) {
+  adjusted = -100ms;
+  sources.push_back(ntp(-100ms));
+  sources.back().error = 150ms;
+  agreed_within = 20ms;
+  for (int poll = 0; poll < 5; ++poll) EXPECT_FALSE(after_a_poll());
+  sources.back() = ntp(0ns);
+  EXPECT_TRUE(after_a_poll());
 }
 
 }  // namespace

@@ -36,9 +36,14 @@ void Gathering::on_source(uint32_t index, const SourceReply& source) {
   const SourceReply before = std::exchange(one.last, source);
   if (!std::exchange(one.seen, true) || !source.newest) return;
   const bool is_updated = update_ || source.selected;
+  // Samples with no noise differ only in age, which chronyd gives in whole seconds. A reload may
+  // slip it by another.
+  const Duration taken = course_.value_or(Course{}).raw - source.age;
+  if (course_) one.oldest = std::min(one.oldest.value_or(taken), taken);
+  const bool is_younger = taken - one.oldest.value_or(taken) > 2s + kLongestLull;
   if (!before.newest || differ_in_seven_digits(*before.newest, *source.newest) ||
       (one.was_empty && before.newest != source.newest) ||
-      (!is_updated && looks_new(before, source)))
+      (!is_updated && (looks_new(before, source) || (one.was_empty && is_younger))))
     one.changes = std::min(one.changes + 1, kChangesNeeded);
 }
 

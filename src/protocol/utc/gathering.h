@@ -27,8 +27,9 @@ class Gathering {
   struct Source {
     SourceReply last;
     bool was_empty = false;
-    bool seen = false;  // since the last move
-    int changes = 0;    // of its newest sample, since then
+    bool seen = false;               // since the last move
+    int changes = 0;                 // of its newest sample, since then
+    std::optional<Duration> oldest;  // the earliest that one of those has seemed to be taken
   };
   // At `raw`, chronyd's time was this far ahead of the raw oscillator.
   struct Course {

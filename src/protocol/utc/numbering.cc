@@ -10,12 +10,6 @@ namespace {
 // An interleaved or filtered measurement may reach back to the one before it.
 constexpr int kChangesNeeded = 2;
 
-// chronyd's time is `ahead` of a source's. One whose `error` reaches the next second says nothing.
-bool bears_out(Duration ahead, Duration error, Duration chronyds_bound) {
-  return error <= kNearlyHalfASecond &&
-         abs(ahead) <= std::min(error + chronyds_bound + kNotableMove, kNearlyHalfASecond);
-}
-
 }  // namespace
 
 void Numbering::on_source(const SourceReply& source) {
@@ -32,35 +26,43 @@ void Numbering::on_source(const SourceReply& source) {
   one.last = source;
 }
 
-// Begins again if chronyd's time has moved by another's doing, or may have.
-void Numbering::follow(const Tracking& tracking, const WallReading& clock) {
+// Begins again if chronyd's time has moved by another's doing, or may have. Smaller moves add up,
+// whoever makes them, and so does the oscillator's drift.
+void Numbering::follow(const Tracking& tracking, const WallReading& clock,
+                       uint32_t oscillator_ppm) {
   const Duration raw = clock.wall - clock.adjusted;
   const Duration ahead = clock.adjusted + tracking.correction;
   const Duration taken_off = tracking.updated != updated_ ? tracking.taken_off : 0ns;
   if (!raw_ || abs(raw - *raw_) > kLongestLull || abs(ahead - ahead_ + taken_off) > kNotableMove)
     *this = {};
+  if (raw_ && within_ <= kNearlyHalfASecond)
+    within_ += abs(ahead - ahead_) + abs(raw - *raw_) * oscillator_ppm / 1'000'000;
   raw_ = raw;
   ahead_ = ahead;
   updated_ = tracking.updated;
 }
 
-bool Numbering::ntp_agrees(Duration bound) const {
-  return std::ranges::any_of(sources_ | std::views::values, [&](const Source& one) {
-    return !one.last.is_clock && one.changes == kChangesNeeded &&
-           bears_out(one.last.newest.value_or(kLargestDuration), one.last.error, bound);
-  });
+// chronyd's time is `ahead` of a source's.
+void Numbering::hear(Duration ahead, Duration error, Duration chronyds_bound) {
+  if (abs(ahead) <= error + chronyds_bound + kNotableMove)
+    within_ = std::min(within_, abs(ahead) + error);
 }
 
 bool Numbering::vouches_for(const Tracking& tracking, const WallReading& clock,
-                            const std::optional<UtcSpan>& agreed) {
-  follow(tracking, clock);
-  numbered_ = numbered_ || tracking.was_gathering || ntp_agrees(tracking.bound);
-  if (agreed && !numbered_) {
-    const UtcTime middle = agreed->earliest + agreed->half_width();
-    numbered_ = bears_out(UtcTime{clock.wall + tracking.correction} - middle,
-                          agreed->half_width() + clock.blur, tracking.bound);
+                            const std::optional<UtcSpan>& agreed, uint32_t oscillator_ppm) {
+  follow(tracking, clock, oscillator_ppm);
+  if (tracking.was_gathering) within_ = 0ns;
+  // Fast pulses may be misnumbered within a source's error, so the narrower witness decides.
+  const Duration widest = agreed ? agreed->half_width() + clock.blur : kLargestDuration;
+  for (const auto& [source, changes] : sources_ | std::views::values) {
+    if (!source.is_clock && source.newest && changes == kChangesNeeded && source.error <= widest)
+      hear(*source.newest, source.error, tracking.bound);
   }
-  return numbered_;
+  if (agreed) {
+    const UtcTime middle = agreed->earliest + agreed->half_width();
+    hear(UtcTime{clock.wall + tracking.correction} - middle, widest, tracking.bound);
+  }
+  return within_ <= kNearlyHalfASecond;
 }
 
 }  // namespace sc

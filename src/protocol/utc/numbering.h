@@ -21,7 +21,9 @@ class Numbering {
   void on_source(const SourceReply& source);
   // For each reply that follows a source. `agreed` is the cluster's UTC at that instant.
   bool vouches_for(const Tracking& tracking, const WallReading& clock,
-                   const std::optional<UtcSpan>& agreed);
+                   const std::optional<UtcSpan>& agreed, uint32_t oscillator_ppm);
+  // While it vouches: how far chronyd's time may be from the source that bore it out best.
+  Duration within() const { return within_; }
 
  private:
   struct Source {
@@ -29,12 +31,12 @@ class Numbering {
     int changes = 0;  // of its newest sample, since the last move
   };
 
-  void follow(const Tracking& tracking, const WallReading& clock);
-  bool ntp_agrees(Duration bound) const;
+  void follow(const Tracking& tracking, const WallReading& clock, uint32_t oscillator_ppm);
+  void hear(Duration ahead, Duration error, Duration chronyds_bound);
 
   std::map<uint32_t, Source> sources_;
   uint32_t next_ = 0;
-  bool numbered_ = false;
+  Duration within_ = kLargestDuration;
   std::optional<Duration> raw_;  // of the last reply
   Duration ahead_{};             // chronyd's time then, of the raw oscillator
   UtcTime updated_;
