@@ -20,7 +20,7 @@ from references import S
 
 CONTROL = sys.argv[1:] == ["control"]
 POOLS = ""
-NOISE_S = float(os.environ.get("NOISE_S", 2e-6))
+noise_s = 2e-6
 WALL_AHEAD = 0 if CONTROL else 3600 * S
 stepping = threading.Lock()
 
@@ -33,7 +33,7 @@ def receiver() -> None:
         with stepping:
             shift = references.wall_shift.value
             wall = time.time_ns() + shift
-            offset = (references.Truth.shift - shift) / S + random.gauss(0, NOISE_S)
+            offset = (references.Truth.shift - shift) / S + random.gauss(0, noise_s)
             sample = wall // S, wall % S // 1000, offset, 0, 0, 0, 0x534F434B
             try:
                 out.sendto(struct.pack("qqdiiii", *sample), "/run/t/gps.sock")
@@ -75,6 +75,7 @@ for n in range(4, 9):
 threading.Thread(target=receiver, daemon=True).start()
 references.wall_shift.value = WALL_AHEAD
 references.bring_up(PerChronyd(), references="s1", patience_s=40)
+noise_s = float(os.environ.get("NOISE_S", noise_s))
 for pause in range(1, 4):
     time.sleep(4)
     if not becomes_good():
