@@ -478,6 +478,28 @@ TEST_F(UtcLog, ASiteIsLoggedUnderItsOwnEra) {
               HasSubstr("abc/5/"));
 }
 
+TEST_F(UtcLog, NoEntryIsCarriedPastAWithdrawal) {
+  write(kNoon - 10s, 9s, 50ms);
+  const Instant now{7, LocalTime{5s}};
+  const Estimate time{now.ticks, Span{kNoon, kNoon}};
+  const Service service{
+      .member = true,
+      .era = {1, 100, 150, 250ms},
+      .oscillator = now.oscillator,
+      .times = {{ScopeTime{kClusterScope, time}, {}, ScopeTime{id_of("east"), time}}},
+      .utc = UtcOffset::unknown(kNoon - 500ms)};
+  must(Writer(folder / "s1", "s1").append(utc_log::entry_of(service, 0xabc, now).value()));
+  write(kNoon + 30min, 10s);
+  for (const char* scope : {"cluster", "east"}) {
+    const auto code_at = [&](Duration at) {
+      return utc({"convert", ns(kNoon + at), "--scope", scope, "--trust-one-server"}).code;
+    };
+    EXPECT_EQ(code_at(-700ms), 0);
+    EXPECT_EQ(code_at(7s), 1);
+    EXPECT_EQ(code_at(29min), 0);
+  }
+}
+
 TEST_F(UtcLog, StopsShortOfAFullDisk) {
   EXPECT_THAT(error_of(Writer(folder / "s1", "s1", UINTMAX_MAX / 2).append(entry(kNoon))),
               HasSubstr("MiB free"));

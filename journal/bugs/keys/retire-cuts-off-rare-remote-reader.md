@@ -15,5 +15,6 @@ Nor can the old key go on working for it, since a machine that is left out on pu
 | refuse if any remote read has used the key that is to go | Built as a trial. The case passed, but only because `retire` was refused, as it was in the control, whose machine had the new files. |
 | list such machines like hosts, until each has read under the new key or is forgotten | Not built. Short-lived readers would hold up every rotation, and the chart's rotation restarts the servers, which empties the lists. |
 | refuse only if a server's very last remote read used the old key | Not built. It would pass the case, but any other reader would hide the rare one. |
+| wait for as long as each address has ever paused between reads | Not built. It would catch a job that runs every minute, but a machine that has read once has shown no pause. |
 
 **Test.** `tests/cases/keys/retire_cuts_off_rare_remote_reader.py`, which is expected to fail.

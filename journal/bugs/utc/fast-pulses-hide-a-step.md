@@ -21,7 +21,7 @@ chronyd's time is over 1 ms from the samples, no measurement of a reference cloc
 **Cost.** A pause of under 10 s that the wall clock makes up for looks just like such a step. So a reference with any `refclock` then spans both times
 until chronyd restarts, or for four hours. That was so only above 0.4 s.
 
-**Left.** While a server is down, a step hides in what the oscillator could have drifted: 0.2 s after half an hour. Above 0.4 s the older rule still holds.
+**Left.** While a server is down, a step hides in what the oscillator could have drifted: 0.2 s after half an hour. Above 0.4 s the older rule still holds. [That was mended later](unwatched-step-passes-for-drift.md).
 
 **Tests.** The case `fast_pulses_hide_a_step`, and `Measurements.NorDoFasterPulsesNumberThemselves`. With a real chronyd, a receiver that jumped by 0.05 to 2 s
 was believed again about as soon as before.

@@ -9,6 +9,6 @@ So it could mix offsets from before and after a step that seemed to be older tha
 
 **Cost.** Such a reference is a little wider (not measured), and waits up to three polls after its first start. In the case, with a poll of 8 s and a new chronyd, UTC is first read after 40 s.
 
-**Left.** An NTP source with an even `filter` may average two samples too, which chronyd's reply doesn't show. That was not tried.
+**Left.** An NTP source with an even `filter` may average two samples too, which chronyd's reply doesn't show. [That was mended later](ntp-filter-blurs-a-step.md).
 
 **Tests.** `tests/cases/utc/refclock_filter_blurs_a_step.py`, and `Chrony.AReferenceClocksMeasurementReachesAPollFurtherBack`.

@@ -13,6 +13,7 @@ UtcLogThread::~UtcLogThread() {
 
 void UtcLogThread::offer(const Service& service, uint64_t cluster, const Instant& now) {
   if (service.utc == last_ || std::chrono::steady_clock::now() < next_) return;
+  if (last_ && !last_->known() && service.utc && !service.utc->known()) return;
   const auto entry = utc_log::entry_of(service, cluster, now);
   if (!entry) return;
   last_ = service.utc;

@@ -63,7 +63,12 @@ std::vector<std::string> utc_warnings(const ClusterView& view) {
   }
   const size_t listed = view.roster.settings.utc_references.size();
   if (listed == 0) return warnings;
-  if (!utc.offset || utc.offset->half_width() > view.era().refuse) {
+  const bool too_wide = utc.offset && utc.offset->half_width() > view.era().refuse;
+  if (too_wide && utc.age <= kStale) {
+    warnings.emplace_back(
+        "reads of UTC are refused: the references disagree, or their bounds are too wide; see "
+        "`chronyc tracking`");
+  } else if (!utc.offset || too_wide) {
     warnings.push_back(fmt::format("reads of UTC are refused: it takes {} of the {} references",
                                    listed / 2 + 1, listed));
   } else if (utc.age > kStale) {

@@ -196,7 +196,7 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
     std::array<UtcOffset, 2> around;
     size_t count = 0;
     for (const UtcOffset& entry : entries_around(series)) {
-      if (abs(entry.at - time) > reach) continue;
+      if (abs(entry.at - time) > reach || !entry.known()) continue;
       around.at(count) = offset_of_stamp(entry, stamp, series.real_per_cluster);
       around.at(count++).leap = false;  // it has been allowed for
     }

@@ -110,20 +110,26 @@ std::optional<Header> header_in(Numbers& numbers, int version) {
 
 std::optional<Entry> entry_of(const Service& service, uint64_t cluster, const Instant& now) {
   const auto utc = agreed_utc(service, now);
-  if (!utc) return std::nullopt;
+  const bool withdrawn = service.utc && !service.utc->known() && service.utc->at != ClusterTime{};
+  if (withdrawn ? !service.times.cluster().estimate || service.oscillator != now.oscillator : !utc)
+    return std::nullopt;
   const Era& era = service.era;
   Entry entry{{cluster, era.id, era.oscillator_ppm, era.slew_ppm, {{kClusterScope}}},
               {{service.utc}}};
-  for (const Scope scope : {Scope::region, Scope::site}) {
+  for (const Scope scope : kScopes) {
     const ScopeTime& time = service.times[scope];
-    entry.header.scopes[scope] = time.id;
+    if (scope != Scope::cluster) entry.header.scopes[scope] = time.id;
     if (!time.estimate) continue;
     const Era own = service.era_of(scope);
     if (own != era) entry.header.own_eras[scope] = {own.id, own.oscillator_ppm, own.slew_ppm};
     const Rates own_rates = own.rates();
-    entry.offsets[scope] =
-        UtcOffset::of(*utc, service.utc->leap, time.estimate->at(now.ticks, own_rates),
-                      own_rates.real_per_cluster);
+    const Span span = time.estimate->at(now.ticks, own_rates);
+    if (withdrawn) {
+      entry.offsets[scope] = UtcOffset::unknown(span.center());
+    } else if (utc && scope != Scope::cluster) {
+      entry.offsets[scope] =
+          UtcOffset::of(*utc, service.utc->leap, span, own_rates.real_per_cluster);
+    }
   }
   return entry;
 }

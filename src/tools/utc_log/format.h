@@ -46,7 +46,8 @@ struct Entry {
 };
 
 // Nothing unless the server has a span and an offset. References vote on the cluster's time alone,
-// so the offsets of the narrower scopes come by way of this server's spans.
+// so the offsets of the narrower scopes come by way of this server's spans. A withdrawal is logged
+// as an offset that allows anything.
 std::optional<Entry> entry_of(const Service& service, uint64_t cluster, const Instant& now);
 
 std::string header_line(const Header& header);
