@@ -1,5 +1,8 @@
 // Prints the final stream: each event's id and payload, in the order of the ids.
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <atomic>
 #include <csignal>
 #include <iostream>
@@ -10,9 +13,12 @@ namespace {
 
 std::atomic<bool> stopped = false;
 
-// A second signal ends it at once, as it must if nobody takes the rest of the stream.
+// Supervisors may send one signal twice, so a repeat loses nothing. Only a further Ctrl-C gives up
+// the rest of the stream, and only if nobody takes that.
 void on_signal(int number) {
-  if (stopped.exchange(true)) std::_Exit(128 + number);
+  pollfd output{STDOUT_FILENO, POLLOUT};
+  if (stopped.exchange(true) && number == SIGINT && poll(&output, 1, 0) == 0)
+    std::_Exit(128 + number);
 }
 
 void print(const std::vector<stream::Event>& events) {
