@@ -7,6 +7,12 @@ target_link_libraries(spanclock_reader PRIVATE ${uses})
 # Packing a span into one vector store stalls on the two stores before it.
 target_compile_options(spanclock_reader PRIVATE -fno-plt -fno-semantic-interposition -fno-tree-slp-vectorize)
 
+# With descriptors, a plug-in gets static thread-local storage while glibc has some to spare. The
+# dynamic kind ends a process that is out of memory. Other processors have them by default.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(thread_state.cc PROPERTIES COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-mtls-dialect=gnu2>)
+endif()
+
 add_library(spanclock SHARED $<TARGET_OBJECTS:spanclock_reader> thread_state.cc)
 target_compile_definitions(spanclock PRIVATE SPANCLOCK_STATIC_TLS)
 add_library(spanclock_static STATIC $<TARGET_OBJECTS:spanclock_reader> thread_state.cc)

@@ -107,6 +107,7 @@ int Reader::load(Loaded& out, bool attached) {
 }
 
 int Reader::load_newest(Loaded& out) {
+  admit_bus_errors();
   for (;;) {
     if (const int error = load(out); error != SPANCLOCK_OK) return error;
     if (!follow_page(out, out.attachment->source.read())) return SPANCLOCK_OK;
@@ -119,6 +120,10 @@ bool Reader::follow_page(const Loaded& loaded, const RawReading& now) {
   const Slot& slot = loaded.record.slot;
   const bool on_course = slot.baseline.instant(now).has_value();
   const bool idle = slot.era.id == 0 || now.counter - slot.estimate.as_of > kIdle;
+  // An agent empties the page that it leaves, and no thread must fail while another moves on.
+  const bool emptied = slot.era.id == 0 && choice_.key() != 0;
+  if (emptied && page_was_replaced(*loaded.attachment) && attach() == SPANCLOCK_OK)
+    return attachment_.load() != loaded.attachment;
   return (idle || !on_course) && may_look_again() &&
          (!on_course || page_was_replaced(*loaded.attachment)) && attach() == SPANCLOCK_OK &&
          attachment_.load() != loaded.attachment;
@@ -374,6 +379,7 @@ inline bool Reader::read_all_cycles(const Attachment& attachment,
 }
 
 int Reader::read_all(PerScope<spanclock_reading>& out) try {
+  admit_bus_errors();
   const Attachment* attachment = attachment_.load(std::memory_order_acquire);
   if (attachment != nullptr && read_all_cycles(*attachment, out)) [[likely]]
     return SPANCLOCK_OK;

@@ -10,6 +10,7 @@
 #include "library/reader/edge_lines.h"
 #include "library/reader/fake_clock.h"
 #include "library/reader/scope_choice.h"
+#include "library/reader/thread_state.h"
 #include "platform/clock/source.h"
 #include "platform/page/layout.h"
 #include "spanclock/spanclock.h"
@@ -151,6 +152,7 @@ class Reader {
 };
 
 inline int Reader::read(Span& out, uint64_t& edition) {
+  admit_bus_errors();
   const Attachment* attachment = attachment_.load(std::memory_order_acquire);
   if (attachment != nullptr && read_cycles(*attachment, out, edition)) [[likely]]
     return SPANCLOCK_OK;

@@ -1,4 +1,5 @@
-// Copies find each other by an ELF note. A symbol wouldn't do: programs and plug-ins hide those.
+// Copies find each other by a label in the initial image of their thread-local storage. A symbol
+// wouldn't do, since programs and plug-ins hide those, nor would an ELF note, which patchelf moves.
 
 #include "library/reader/thread_state.h"
 
@@ -6,6 +7,7 @@
 #include <link.h>
 
 #include <bit>
+#include <csignal>
 #include <cstring>
 #include <span>
 
@@ -13,48 +15,40 @@
 // So only libspanclock.so asks for it, which a process loads once.
 #ifdef SPANCLOCK_STATIC_TLS
 #define SPANCLOCK_TLS_MODEL "initial-exec"
-#define SPANCLOCK_TLS_IS_STATIC "1"
+#define SPANCLOCK_TLS_IS_STATIC true
 #else
 #define SPANCLOCK_TLS_MODEL "local-dynamic"
-#define SPANCLOCK_TLS_IS_STATIC "0"
+#define SPANCLOCK_TLS_IS_STATIC false
 #endif
 
 namespace sc {
 namespace {
 
-[[gnu::used]] ThreadState& own_state() asm("sc_own_thread_state");
+using Signature = std::array<char, 16>;
+constexpr Signature kSignature{"Spanclock TLS 1"};
 
-ThreadState& own_state() {
-  [[gnu::tls_model(SPANCLOCK_TLS_MODEL)]] static constinit thread_local ThreadState state;
-  return state;
-}
-
-struct Note {
-  ElfW(Nhdr) header;
-  std::array<char, 12> name;
-  int32_t to_own_state;  // from this field
-  uint32_t tls_is_static;
+// Copies of different releases read it, so it must never change.
+struct Label {
+  Signature signature;
+  decltype(StateHome::find) find;
+  bool tls_is_static;
 };
 
-asm(R"(
-  .pushsection .note.spanclock, "a", %note
-  .balign 4
-  .long 10, 8, 1
-  .asciz "Spanclock"
-  .balign 4
-  .long sc_own_thread_state - .
-  .long )" SPANCLOCK_TLS_IS_STATIC R"(
-  .popsection)");
+ThreadState& own_state();
 
-const Note* note_in(const dl_phdr_info& object) {
-  static constexpr Note kStart{{10, 8, 1}, {"Spanclock"}};
-  for (const auto& segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
-    if (segment.p_type != PT_NOTE) continue;
-    if (const void* found = memmem(std::bit_cast<void*>(object.dlpi_addr + segment.p_vaddr),
-                                   segment.p_memsz, &kStart, offsetof(Note, to_own_state)))
-      return static_cast<const Note*>(found);
-  }
-  return nullptr;
+[[gnu::used, gnu::tls_model(SPANCLOCK_TLS_MODEL)]] constinit thread_local struct {
+  Label label{kSignature, own_state, SPANCLOCK_TLS_IS_STATIC};
+  ThreadState state;
+} per_thread;
+
+ThreadState& own_state() { return per_thread.state; }
+
+const Label* label_in(const dl_phdr_info& object) {
+  const std::span segments(object.dlpi_phdr, object.dlpi_phnum);
+  const auto image = std::ranges::find(segments, PT_TLS, &ElfW(Phdr)::p_type);
+  if (image == segments.end()) return nullptr;
+  return static_cast<const Label*>(memmem(std::bit_cast<void*>(object.dlpi_addr + image->p_vaddr),
+                                          image->p_filesz, &kSignature, sizeof kSignature));
 }
 
 // A program or a shared object that holds the library.
@@ -69,18 +63,16 @@ struct Copy {
   std::pair<Copy, Copy> first_and_own;
   dl_iterate_phdr(
       [](dl_phdr_info* object, size_t /*size*/, void* out) {
-        const Note* note = note_in(*object);
-        if (note == nullptr) return 0;
-        const auto find = std::bit_cast<decltype(Copy::find)>(
-            std::bit_cast<intptr_t>(&note->to_own_state) + note->to_own_state);
+        const Label* label = label_in(*object);
+        if (label == nullptr) return 0;
         auto& [first, own] = *static_cast<std::pair<Copy, Copy>*>(out);
-        own = {find, object->dlpi_name, note->tls_is_static != 0 || *object->dlpi_name == '\0'};
+        own = {label->find, object->dlpi_name, label->tls_is_static || *object->dlpi_name == '\0'};
         if (first.find == nullptr) first = own;
-        return find == own_state ? 1 : 0;
+        return own.find == own_state ? 1 : 0;
       },
       &first_and_own);
   const auto& [first, own] = first_and_own;
-  if (own.find != own_state) return;  // the program was linked without its notes
+  if (own.find != own_state) return;  // another copy is in the same file
 
   // Later copies may use this one's state, and later handlers of SIGBUS its handler.
   if (*own.file != '\0') dlopen(own.file, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
@@ -93,5 +85,13 @@ struct Copy {
 }  // namespace
 
 constinit StateHome state_home{own_state};
+
+void admit_bus_errors_slowly() {
+  thread_state().admits_bus_errors = true;
+  sigset_t bus_error;
+  sigemptyset(&bus_error);
+  sigaddset(&bus_error, SIGBUS);
+  pthread_sigmask(SIG_UNBLOCK, &bus_error, nullptr);
+}
 
 }  // namespace sc

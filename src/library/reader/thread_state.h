@@ -60,8 +60,9 @@ struct ThreadState {
   PerScope<IdStream> id_streams;
   size_t lane_number = 0;
   LastTimes last_times;
+  bool admits_bus_errors = false;
 };
-static_assert(sizeof(ThreadState) == 240);
+static_assert(sizeof(ThreadState) == 248);
 
 struct StateHome {
   ThreadState& (*find)() = nullptr;
@@ -74,6 +75,16 @@ struct StateHome {
     return state_home.find();
   return *reinterpret_cast<ThreadState*>(static_cast<char*>(__builtin_thread_pointer()) +
                                          state_home.offset);
+}
+
+// The kernel ends a thread that touches a truncated page while it blocks SIGBUS, whatever handler
+// is set, and many programs block all signals in their workers. So a thread's first read unblocks
+// that one.
+void admit_bus_errors_slowly();
+
+[[gnu::always_inline]] inline void admit_bus_errors() {
+  if (!thread_state().admits_bus_errors) [[unlikely]]
+    admit_bus_errors_slowly();
 }
 
 }  // namespace sc

@@ -11,6 +11,8 @@ import ctypes, os, signal, sys
 from local import LIB, Clock
 page, span = sys.argv[1], (ctypes.c_int64 * 2)()
 clock = Clock(page)
+if "READS_FIRST" in os.environ:
+    LIB.spanclock_now(clock.handle, span)
 if sys.argv[2:] != ["control"]:
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGBUS])
 for _ in range(20):

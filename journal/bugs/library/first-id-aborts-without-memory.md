@@ -1,0 +1,11 @@
+# A thread's first id ended a process that had no memory
+
+Found by the tester of clients, a model, before any release.
+
+**Cause.** [A copy in a plug-in](java-redeploys-run-out-of-static-tls.md) has dynamic thread-local storage, which glibc allocates at first use, or else exits.
+
+**Fix.** It is reached by TLS descriptors, for which glibc uses spare static storage while there is some.
+
+**Left.** A process whose other plug-ins have used those 512 bytes up, and a build by clang for x86-64. There a thread's first read or id still allocates.
+
+**Test.** The case `first_id_aborts_without_memory`.
