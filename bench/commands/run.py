@@ -26,7 +26,9 @@ def summary(times: Iterable[float]) -> str:
 
 def timed(*argv: str) -> float:
     began = time.monotonic()
-    subprocess.run(argv, check=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    done = subprocess.run(argv, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    if done.returncode:
+        sys.exit(f"{' '.join(argv)} exited with {done.returncode}:\n{done.stderr}")
     return time.monotonic() - began
 
 

@@ -45,6 +45,15 @@ TEST(KeyRotation, TakesNoSilenceForConsent) {
   EXPECT_TRUE(ended(rotate(cluster, "use", {"--force"}), 0));
 }
 
+TEST(KeyRotation, AWriteThatFailsIsNoRefusal) {
+  const TestCluster cluster({.hosts = 0});
+  const Ran ran = run({"bash", "-o", "pipefail", "-c",
+                       R"((ulimit -f 0; exec "$0" key rotate add --dir "$1") 2>&1 | cat >&2)",
+                       program("spanclock"), cluster.dir()});
+  EXPECT_TRUE(ended(ran, 3, "File too large"));
+  EXPECT_TRUE(ended(rotate(cluster, "add"), 0));
+}
+
 TEST(KeyRotation, TakesNoStepInAFolderThatTheServersAreAheadOf) {
   const TestCluster cluster({.servers = 1, .hosts = 0});
   const Path copy = cluster.dir().parent_path() / "copy";
