@@ -45,7 +45,8 @@ function(install_units)
 endfunction()
 
 install_programs(spanclock_cli_main spanclock_agent_main)
-install_units(spanclock-agent spanclock-metrics)
+install_units(spanclock-agent spanclock-metrics spanclock-ports@)
+install(FILES ${here}/systemd/ports.conf DESTINATION lib/systemd/system/spanclock-agent.service.d)
 # In a folder of its own, so that it takes the place of ClockBound's only where that is asked for.
 install(TARGETS clockbound DESTINATION ${CMAKE_INSTALL_LIBDIR}/spanclock)
 install(TARGETS clockbound3 DESTINATION ${CMAKE_INSTALL_LIBDIR}/spanclock/clockbound3)
@@ -59,6 +60,7 @@ cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_LIBDIR BASE_DIRECTORY ${CMAKE_INSTAL
 set_target_properties(spanclock_lab_main PROPERTIES INSTALL_RPATH $ORIGIN/${lib_from_bin})
 install_programs(spanclock_server_main spanclock_lab_main)
 install_units(spanclock-server)
+install(FILES ${here}/systemd/ports.conf DESTINATION lib/systemd/system/spanclock-server.service.d)
 install(TARGETS spanclock_disk_shim DESTINATION ${CMAKE_INSTALL_BINDIR})  # the lab looks there
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples scenarios ${here}/helm

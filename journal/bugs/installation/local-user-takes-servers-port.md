@@ -5,7 +5,7 @@ server did not come back.
 
 **Cause.** Any user may bind a port from 1024 up, and the default is 7340.
 
-**Open.** The kernel gives such a port to whoever binds it first, and a process that is down holds nothing. So no change to the server can help, short of another port.
+**First attempts.** The kernel gives such a port to whoever binds it first, and a process that is down holds nothing. So no change to the server can help, short of another port.
 
 | option | why not |
 | --- | --- |
@@ -24,4 +24,15 @@ Having the package hold or reserve the ports was then tried with plain sockets i
 
 systemd's store of descriptors would keep the server's own sockets through a restart, but not before its first start or after a stop. No real systemd runs in the tests, so it was not built.
 
-**Test.** `tests/cases/installation/local_user_takes_servers_port.py`, which is expected to fail.
+**Rule: under systemd, a port is never free.** A second model took up the placeholder again. `spanclock hold-ports` runs as the daemon's user from before `basic.target`, and binds the port on every address.
+
+- It takes no datagram. The kernel prefers a socket with a narrower address, and a daemon that listens on all tells the kernel to skip the first socket.
+- No second server joins by accident, since only the units set `SPANCLOCK_PORTS_HELD`.
+
+So clusters of 0.5.0 are covered on their ports, and so is a high `ntp` port. The units pass `systemd-analyze verify`, but have not run under a real systemd.
+
+**Cost.** One idle process on each server. A unit with another `User=` needs that on its holder too, and nothing else can use those ports on another address.
+
+**Left.** A daemon that is started by hand on a high port, with no holder.
+
+**Tests.** The case `packaged_daemons_keep_their_ports`. `local_user_takes_servers_port` has no holder, and is expected to fail.

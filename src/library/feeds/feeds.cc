@@ -66,8 +66,11 @@ class FeedLoop {
     if (now < next_try_) return false;
     next_try_ = now + kBetweenTries;
     if (!clock_) reading_.note(open_page());
-    if (wants_ntp)
-      serving_.note(UdpSocket::open(*options_.ntp).map([&](auto ntp) { ntp_ = std::move(ntp); }));
+    if (wants_ntp) {
+      serving_.note(UdpSocket::open(*options_.ntp, {.sharing = Sharing::first}).map([&](auto ntp) {
+        ntp_ = std::move(ntp);
+      }));
+    }
     if (wants_segments) {
       writing_.note(Segments::open(options_.clockbound_dir).map([&](auto segments) {
         segments_ = std::move(segments);
@@ -143,7 +146,7 @@ std::unique_ptr<Feeds> Feeds::start(const FeedOptions& options) {
   if (options.ntp && options.ntp->port >= IPPORT_RESERVED) {
     log(Level::warning,
         "any user can take the NTP port {} while the agent is down, and then set this machine's "
-        "clock; choose one below {}",
+        "clock; choose one below {}, unless `spanclock hold-ports` runs",
         options.ntp->port, int{IPPORT_RESERVED});
   }
   std::unique_ptr<Feeds> feeds(new Feeds);

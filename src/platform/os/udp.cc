@@ -2,10 +2,12 @@
 
 #include <linux/filter.h>
 #include <linux/net_tstamp.h>
+#include <linux/pkt_sched.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdlib>
 
 #include "platform/os/entropy.h"
 #include "platform/os/files.h"
@@ -96,12 +98,20 @@ bool configure(const Fd& fd, const Address& local, bool ipv6, const UdpOptions& 
                SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE);
   }
   if (options.receive_bytes > 0) set_option(fd, SOL_SOCKET, SO_RCVBUF, options.receive_bytes);
+  if (options.urgent) set_option(fd, SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
   if (options.sharing == Sharing::further && !set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1))
     return false;
   if (local.ip != Ip{} && local.ip != Address::v4(INADDR_ANY, 0).ip) return true;
   return ipv6 ? set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0) &&
                     set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1)
               : set_option(fd, IPPROTO_IP, IP_PKTINFO, 1);
+}
+
+// Of the sockets that share its port.
+void direct_all_to(const Fd& fd, uint32_t place) {
+  sock_filter choice{BPF_RET | BPF_K, 0, 0, place};
+  const sock_fprog program{1, &choice};
+  setsockopt(fd.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program));
 }
 
 Fd udp_fd(bool ipv6) {
@@ -146,6 +156,24 @@ ReceiveBuffer::~ReceiveBuffer() = default;
 size_t ReceiveBuffer::capacity() const { return slots_->slots.size(); }
 
 Result<UdpSocket> UdpSocket::open(const Address& local, const UdpOptions& options) {
+  auto socket = bound_to(local, options);
+  if (socket || options.sharing != Sharing::first || !secure_getenv("SPANCLOCK_PORTS_HELD"))
+    return socket;
+  UdpOptions joining = options;
+  joining.sharing = Sharing::further;
+  socket = bound_to(local, joining);
+  if (!socket) return fail("{} (`spanclock hold-ports` must run as this user)", socket.error());
+  // The kernel prefers a socket with any other address to the holder's.
+  socket->place_ = local.ip == Ip{} ? 1 : 0;
+  direct_all_to(socket->fd_, socket->place_);
+  return socket;
+}
+
+Result<UdpSocket> hold_port(uint16_t port) {
+  return UdpSocket::open({.port = port}, {.sharing = Sharing::first, .receive_bytes = 1});
+}
+
+Result<UdpSocket> UdpSocket::bound_to(const Address& local, const UdpOptions& options) {
   bool ipv6 = !local.is_v4();
   Fd fd = udp_fd(ipv6);
   if (!fd && errno == EAFNOSUPPORT && local.ip == Ip{}) {
@@ -225,9 +253,7 @@ Result<UdpSocket> UdpSocket::open_spare() const {
   if (shared_) return open(local_, {.sharing = Sharing::further});
   set_option(fd_, SOL_SOCKET, SO_REUSEPORT, 1);
   auto spare = open(local_, {.sharing = Sharing::further});
-  sock_filter to_the_first{BPF_RET | BPF_K, 0, 0, 0};
-  const sock_fprog program{1, &to_the_first};
-  setsockopt(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program));
+  direct_all_to(fd_, 0);
   set_option(fd_, SOL_SOCKET, SO_REUSEPORT, 0);
   return spare;
 }

@@ -58,7 +58,7 @@ class ReceiveBuffer {
 // By SO_REUSEPORT. The port's owner must attach a program that chooses among its own sockets.
 enum class Sharing : uint8_t {
   none,
-  first,    // needs the port to be free, and lets others join once it has it
+  first,    // needs the port to be free, or held by `hold_port`, and then lets others join
   further,  // joins
 };
 
@@ -66,6 +66,7 @@ struct UdpOptions {
   bool stamps = false;  // stamp what arrives
   Sharing sharing = Sharing::none;
   int receive_bytes = 0;  // the queue's size, up to net.core.rmem_max; 0: the default
+  bool urgent = false;    // an interface's queue that has priorities sends its datagrams first
 };
 
 class UdpSocket {
@@ -74,6 +75,8 @@ class UdpSocket {
 
   int fd() const { return fd_.get(); }
   const Address& local() const { return local_; }  // with the port that was picked
+  // Of the first socket of a shared port, as a program that chooses among them counts.
+  uint32_t place() const { return place_; }
   void abandon() { fd_.abandon(); }
 
   // Moves to another port that the kernel picks, unless `open` was given one. A NAT or a firewall
@@ -91,6 +94,7 @@ class UdpSocket {
  private:
   UdpSocket(Fd fd, const Address& local, bool ipv6, bool shared)
       : fd_(std::move(fd)), local_(local), ipv6_(ipv6), shared_(shared) {}
+  static Result<UdpSocket> bound_to(const Address& local, const UdpOptions& options);
   // Returns how many the kernel took, and leaves in `batch` those that found the socket full.
   size_t send_until_full(std::span<const Sending>& batch) const;
   Result<UdpSocket> open_spare() const;
@@ -99,7 +103,13 @@ class UdpSocket {
   Address local_;
   bool ipv6_;
   bool shared_;
+  uint32_t place_ = 0;
 };
+
+// Keeps other users from a port, on every address. This user's processes can open it if their
+// environment has SPANCLOCK_PORTS_HELD, and then get all of its datagrams. They can't tell the
+// holder from a second daemon, so whoever sets that must run only one.
+Result<UdpSocket> hold_port(uint16_t port);
 
 // For local clusters: `count` addresses on `ip` whose port, and the two above it, are free now.
 // They lie below the range from which the kernel picks ports, so a restart finds its own free.

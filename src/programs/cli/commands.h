@@ -213,6 +213,11 @@ struct KeyOptions {
   bool json = false;
 };
 
+struct HoldPortsOptions {
+  std::string config;
+};
+
+void run_hold_ports(const HoldPortsOptions& options);
 void run_init(const InitOptions& options);
 void run_cluster_up(const ClusterUpOptions& options);
 void run_key_issue(const KeyOptions& options);

@@ -95,10 +95,20 @@ Every step refuses if the servers have later keys than the folder.)"});
                {kInFamily, "list", "List the key files and their generations"});
 }
 
+void add_hold_ports(CLI::App& app) {
+  auto [command, options] = add_command(
+      app, run_hold_ports,
+      {kGroup, "hold-ports", "Keep other users from a daemon's ports while it is down",
+       R"(The systemd units do this by themselves. Elsewhere, run it as the daemon's user from the
+boot on, and give the daemon SPANCLOCK_PORTS_HELD=1. It runs until SIGINT or SIGTERM,
+or exits at once if there is no port from 1024 up to hold.)"});
+  command.add_option("config", options.config, "The server.toml or agent.toml")->required();
+}
+
 }  // namespace
 
 void add_setup_commands(CLI::App& app) {
-  for (const auto add : {add_cluster, add_init, add_key}) add(app);
+  for (const auto add : {add_cluster, add_init, add_key, add_hold_ports}) add(app);
 }
 
 }  // namespace sc::cli
