@@ -37,6 +37,29 @@ TEST(ControlPort, ANeighbourThatAnswersNoArpHoldsUpNothingForAnother) {
   });
 }
 
+TEST(ControlPort, RepliesThatFillASlowLinksQueueCrowdOutNoHeartbeat) {
+  if (const auto why = Network::forbidden()) GTEST_SKIP() << *why;
+  const Network network(1);
+  const Address member = Address::parse("10.0.0.1:7341").value();
+  const UdpSocket listener = UdpSocket::open(member).value();
+  ReceiveBuffer buffer(1);
+  network.within(0, [&] {
+    ControlPort port = ControlPort::open(Network::address(0).control(), 1).value();
+    const auto arrives = [&](PathNumber path) {
+      port.send({member, Bytes{7}, 0, path}, {});
+      return wait_readable(listener.fd(), 10s) && listener.receive(buffer).size() == 1;
+    };
+    ASSERT_TRUE(arrives(0));
+    Network::shell(
+        "tc qdisc add dev eth0 root handle 1: tbf rate 100kbit burst 2k limit 1m && "
+        "ip link set eth0 txqueuelen 1000 && tc qdisc add dev eth0 parent 1:1 pfifo_fast");
+    const UdpSocket replier = UdpSocket::open(Network::address(0)).value();
+    for (int n = 0; n < 2000; ++n) replier.send({member.ip, 9}, Bytes(1000));
+    EXPECT_TRUE(arrives(0));
+    EXPECT_TRUE(arrives(1));
+  });
+}
+
 // As those of a command, an agent, its NTP port and a remote read.
 TEST(FullSocket, StillSendsFromItsPortAndGetsTheReplies) {
   if (const auto why = Network::forbidden()) GTEST_SKIP() << *why;

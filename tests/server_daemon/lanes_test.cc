@@ -8,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "common/wire/return_address.h"
 #include "protocol/responder/admission.h"
 #include "support/basics.h"
 
@@ -105,6 +106,23 @@ TEST_P(Lanes, OverflowingQueuesCostAMemberNothing) {
   member.send(port, packet_of(kCluster));
   ASSERT_TRUE(wait_readable(lanes.front().fd(), 10s));
   EXPECT_EQ(lanes.front().receive(buffer).front().from, member.local());
+}
+
+TEST_P(Lanes, AFloodThatKnowsOnlyTheClusterSharesNoLaneWithThoseWhoHaveAKey) {
+  const AdminKeys keys{kCluster, {Key{1, {1}}, Key{2, {2}}}};
+  UdpSocket member = UdpSocket::open(source).value();
+  UdpSocket other = UdpSocket::open(source).value();
+  ASSERT_TRUE(sort_into_lanes(lanes, kCluster, {member.local()}, keys.ring));
+  for (const Key& key : keys.ring) {
+    const auto under_key = [&](Channel channel) {
+      return marked(seal(channel, kCluster, key, {}), {}, keys);
+    };
+    EXPECT_EQ(lane_of(member, under_key(Channel::server)), Lane::hallmarked_members);
+    EXPECT_EQ(lane_of(other, under_key(Channel::server)), Lane::hallmarked_other_paths);
+    EXPECT_EQ(lane_of(other, under_key(Channel::admin_request)), Lane::hallmarked_strangers);
+  }
+  EXPECT_EQ(lane_of(member, packet_of(kCluster)), Lane::members);
+  EXPECT_EQ(lane_of(other, packet_of(kCluster, Channel::admin_request)), Lane::strangers);
 }
 
 TEST_P(Lanes, ASecondServerCannotShareThePort) {

@@ -35,6 +35,12 @@ Key derive_host_key(const Key& master, uint64_t id) {
   return key;
 }
 
+// No packet is as short, so this is the MAC of none.
+Hallmark hallmark_of(const Key& key) {
+  const Mac mac = mac_of(std::array<uint8_t, 1>{}, key.secret);
+  return std::max<Hallmark>(mac[0] << 8 | mac[1], 1);
+}
+
 std::optional<Header> peek(ByteView packet) {
   if (packet.size() < kHeaderSize + kMacSize) return std::nullopt;
   return decode<Header>(packet.first(kHeaderSize));

@@ -68,7 +68,8 @@ enum class Channel : uint8_t {
   fleet_request,
   fleet_reply,
   leased_reply,  // to a host; see sync/leased.h
-  // 9 is retired: release 0.5.0 sent follow-ups on it.
+  retired,       // release 0.5.0 sent follow-ups on it
+  pass,          // to a command; see return_address.h
 };
 
 // Releases that only add later fields and messages keep it.
@@ -79,7 +80,7 @@ struct Header {
   Channel channel{};
   ClusterId cluster = 0;
   uint32_t generation = 0;
-  uint64_t host_key = 0;  // HostKeys::id on the host channels, otherwise 0
+  uint64_t host_key = 0;  // HostKeys::id on the host channels; see also Hallmark
 
   void fields(auto& visit) { visit(version, channel, cluster, generation, host_key); }
   bool valid() const { return version == kWireVersion; }
@@ -90,6 +91,11 @@ inline constexpr size_t kMacSize = 16;
 
 using Mac = std::array<uint8_t, kMacSize>;
 Mac mac_of(ByteView bytes, const Secret& secret);
+
+// Ends the header of each datagram to a control port, so that the kernel can tell those from the
+// flood of someone who knows only the cluster's id. Never 0, which releases before 0.6.0 send.
+using Hallmark = uint16_t;
+Hallmark hallmark_of(const Key& key);
 
 // The header as it claims to be, which says what key to try.
 std::optional<Header> peek(ByteView packet);

@@ -8,6 +8,7 @@
 #include <deque>
 #include <memory>
 
+#include "common/wire/return_address.h"
 #include "programs/server_daemon/disk_thread.h"
 #include "programs/server_daemon/holdings.h"
 #include "programs/server_daemon/reply_thread.h"
@@ -48,6 +49,7 @@ class ControlLoop {
   void start_anew(const Now& now);
   void sleep();
   void look_for_vmclock();
+  Received checked(const Received& packet);
   void take_packets(std::span<const Received> batch);
   void take_saved();
   void take_handbacks();
@@ -59,6 +61,7 @@ class ControlLoop {
   void act(const Now& now, const Received* cause = nullptr);
   void brief_reply_threads();
   void follow_roster();
+  void sort_control_port();
   void follow_seeds();
   ReplyCounts reply_counts();
   ServerSnapshot snapshot(const Now& now);
@@ -76,6 +79,7 @@ class ControlLoop {
   std::chrono::steady_clock::time_point server_began_ = std::chrono::steady_clock::now();
   Actions actions_;
   Briefing briefing_;
+  PassIssuer passes_;
   std::shared_ptr<const Roster> favoured_;
   Result<> outcome_;
   bool saving_ = false;

@@ -11,7 +11,8 @@ constexpr int kQueueBytes = 1 << 20;
 }  // namespace
 
 Result<ControlPort> ControlPort::open(const Address& local, ClusterId cluster) {
-  auto lanes = TRY(open_shared_port(local, kLanes, {.stamps = true, .receive_bytes = kQueueBytes}));
+  auto lanes = TRY(open_shared_port(
+      local, kLanes, {.stamps = true, .receive_bytes = kQueueBytes, .urgent = true}));
   std::vector<UdpSocket> other_paths;
   while (other_paths.size() < kPaths - 1) {
     auto socket = TRY(open_for_sending({local.ip, 0}));
@@ -20,11 +21,14 @@ Result<ControlPort> ControlPort::open(const Address& local, ClusterId cluster) {
   return ControlPort(std::move(lanes), std::move(other_paths), cluster);
 }
 
-Result<> ControlPort::favour(const std::vector<Member>& members, SiteId site) {
+Result<> ControlPort::favour(const std::vector<Member>& members, SiteId site,
+                             const ServerKeys& keys) {
   std::vector<Address> sources;
   sources.reserve(members.size());
   for (const Member& member : members) sources.push_back(member.address_from(site).control());
-  return sort_into_lanes(lanes_, cluster_, sources);
+  KeyRing ring = keys.server;
+  ring.insert(ring.end(), keys.admin.begin(), keys.admin.end());
+  return sort_into_lanes(lanes_, cluster_, sources, ring);
 }
 
 std::optional<Duration> ControlPort::watch(std::span<pollfd, kLanes> fds) const {

@@ -15,27 +15,29 @@ class ControlPort {
  public:
   static Result<ControlPort> open(const Address& local, ClusterId cluster);
 
-  // Gives the members, as `site` reaches them, a lane of their own.
-  Result<> favour(const std::vector<Member>& members, SiteId site);
+  // Gives the members, as `site` reaches them, a lane of their own, and so all who have a key.
+  Result<> favour(const std::vector<Member>& members, SiteId site, const ServerKeys& keys = {});
 
   // Fills in what to poll for, and returns how long that holds, if not for ever.
   std::optional<Duration> watch(std::span<pollfd, kLanes> fds) const;
 
-  // Hands `take` what has arrived, a batch at a time. It empties the members' lane, within reason.
+  // Hands `take` what has arrived, a batch at a time. It empties the members' lanes, within reason.
   // The others get one batch, and then rest for long enough that each has a tenth of the thread.
   template <class Take>
   void receive(std::span<const pollfd, kLanes> polled, const Take& take) {
     for (size_t lane = 1; lane < kLanes; ++lane) {
-      if (polled[lane].revents == 0) continue;
+      if (polled[lane].revents == 0 || lane == kHallmarkedMembers) continue;
       const auto start = Stopwatch::now();
       take(lanes_[lane].receive(buffer_));
       const auto end = Stopwatch::now();
       rests_until_[lane] = end + std::clamp<Duration>(9 * (end - start), 500us, 10ms);
     }
-    for (size_t round = 0; round < kMostRounds; ++round) {
-      const auto batch = lanes_.front().receive(buffer_);
-      take(batch);
-      if (batch.size() < buffer_.capacity()) return;
+    for (const size_t lane : {size_t{0}, kHallmarkedMembers}) {
+      for (size_t round = 0; round < kMostRounds; ++round) {
+        const auto batch = lanes_[lane].receive(buffer_);
+        take(batch);
+        if (batch.size() < buffer_.capacity()) break;
+      }
     }
   }
 
@@ -47,6 +49,7 @@ class ControlPort {
 
  private:
   using Stopwatch = std::chrono::steady_clock;
+  static constexpr auto kHallmarkedMembers = static_cast<size_t>(Lane::hallmarked_members);
   static constexpr size_t kBatch = 32;
   static constexpr size_t kMostRounds = 128;
 

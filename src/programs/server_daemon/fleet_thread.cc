@@ -76,8 +76,7 @@ void FleetThread::run() {
       wait_readable(waker_.fd(), kLongestSleep);
       waker_.clear();
     } else if (const auto reply = table_.respond(request->bytes, steady_now())) {
-      const Sending sending{request->from, *reply, request->to};
-      socket_->send({&sending, 1});
+      if (request->from != Address{}) socket_->send(request->from, *reply, request->to);
     }
   }
 }

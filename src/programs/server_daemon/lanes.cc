@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 #include <sys/socket.h>
 
+#include "common/base/vectors.h"
 #include "common/wire/codec.h"
 #include "platform/os/socket_address.h"
 
@@ -30,16 +31,36 @@ uint32_t source_hash(const Address& address) {
 }
 
 sock_filter step(uint16_t code, uint32_t operand = 0) { return {code, 0, 0, operand}; }
-sock_filter choose(Lane lane) { return step(BPF_RET | BPF_K, static_cast<uint32_t>(lane)); }
+sock_filter add(uint32_t number) { return step(BPF_ALU, number); }  // BPF_ADD is 0
 sock_filter load_from_ip_header(uint16_t size, int offset) {
   return step(BPF_LD | size | BPF_ABS, static_cast<uint32_t>(SKF_NET_OFF + offset));
+}
+
+// Returns the lane's socket, counted from the one that the first word of scratch memory names.
+Program choice_of(Lane lane) {
+  return {step(BPF_LD | BPF_MEM), add(static_cast<uint32_t>(lane)), kReturn};
 }
 
 // Loads with `load`, and goes on only if `test` holds against `value`.
 void require(Program& program, sock_filter load, uint16_t test, uint32_t value,
              Lane otherwise = Lane::garbage) {
-  const sock_filter skip_next{static_cast<uint16_t>(BPF_JMP | test), 1, 0, value};
-  program.insert(program.end(), {load, skip_next, choose(otherwise)});
+  const Program choice = choice_of(otherwise);
+  const sock_filter skip{static_cast<uint16_t>(BPF_JMP | test), static_cast<uint8_t>(choice.size()),
+                         0, value};
+  program.insert(program.end(), {load, skip});
+  program.insert(program.end(), choice.begin(), choice.end());
+}
+
+// Runs `then` if the accumulator is among `values`. A test can jump only so far.
+void if_among(Program& program, std::span<const uint32_t> values, const Program& then) {
+  while (!values.empty()) {
+    const auto run = values.first(std::min<size_t>(UINT8_MAX, values.size()));
+    values = values.subspan(run.size());
+    auto to_then = static_cast<uint8_t>(run.size());
+    for (const uint32_t value : run) program.push_back({BPF_JMP | BPF_JEQ, to_then--, 0, value});
+    program.push_back(step(BPF_JMP | BPF_JA, then.size()));
+    program.insert(program.end(), then.begin(), then.end());
+  }
 }
 
 // A packet with IP options gets some other hash, and so counts as a stranger's. The address is
@@ -71,8 +92,7 @@ void find_ticket(Program& program, std::span<const Ticket> tickets) {
     auto to_found = static_cast<uint8_t>(run.size() + 2);
     program.push_back({BPF_JMP | BPF_JGT, static_cast<uint8_t>(to_found + 3), 0, run.back()});
     for (const Ticket ticket : run) program.push_back({BPF_JMP | BPF_JEQ, --to_found, 0, ticket});
-    program.insert(program.end(),
-                   {kLoadIndex, kReturn, kLoadIndex, step(BPF_ALU | BPF_OR, 1), kReturn});
+    program.insert(program.end(), {kLoadIndex, kReturn, kLoadIndex, add(1), kReturn});
   }
   program.insert(program.end(), {kLoadIndex, kReturn});
 }
@@ -98,33 +118,37 @@ Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t cou
 }
 
 Result<UdpSocket> open_for_sending(const Address& local) {
-  UdpSocket socket = TRY(UdpSocket::open(local));
+  UdpSocket socket = TRY(UdpSocket::open(local, {.urgent = true}));
   // A kernel that takes no filter is warned of when the lanes are sorted.
   attach(socket, SO_ATTACH_FILTER, {step(BPF_RET | BPF_K, 0)});
   return socket;
 }
 
 Result<> sort_into_lanes(const std::vector<UdpSocket>& lanes, ClusterId cluster,
-                         const std::vector<Address>& members) {
-  Program program;
+                         const std::vector<Address>& members, const KeyRing& keys) {
+  const auto count_from = [&](Lane lane) {
+    return Program{step(BPF_IMM, lanes.front().place() + static_cast<uint32_t>(lane)),
+                   step(BPF_ST)};
+  };
+  Program program = count_from(Lane::members);
   require(program, step(BPF_LD | BPF_LEN), BPF_JGE, kHeaderSize + kMacSize);
   const Bytes header = encode(Header{.cluster = cluster});
   for (const uint32_t offset : {kClusterOffset, kClusterOffset + 4}) {
     require(program, step(BPF_LD | BPF_ABS, offset), BPF_JEQ, word_at(header, offset));
   }
+  program.push_back(step(BPF_LD | BPF_H | BPF_ABS, kHeaderSize - sizeof(Hallmark)));
+  if_among(program,
+           mapped(keys, [](const Key& key) -> uint32_t { return ntohs(hallmark_of(key)); }),
+           count_from(Lane::hallmarked_members));
   load_source(program);
-  for (const Address& member : members) {
-    program.push_back({BPF_JMP | BPF_JEQ, 0, 1, source_hash(member)});
-    program.push_back(choose(Lane::members));
-  }
+  if_among(program, mapped(members, source_hash), choice_of(Lane::members));
   require(program, step(BPF_LD | BPF_B | BPF_ABS, kChannelOffset), BPF_JEQ,
           static_cast<uint32_t>(Channel::server), Lane::strangers);
   program.push_back(kLoadIndex);
-  for (const Address& member : members) {
-    program.push_back({BPF_JMP | BPF_JEQ, 0, 1, word_at(member.ip, kIpv4Offset)});
-    program.push_back(choose(Lane::other_paths));
-  }
-  program.push_back(choose(Lane::strangers));
+  if_among(program,
+           mapped(members, [](const Address& one) { return word_at(one.ip, kIpv4Offset); }),
+           choice_of(Lane::other_paths));
+  std::ranges::copy(choice_of(Lane::strangers), std::back_inserter(program));
 
   if (!attach(lanes.front(), SO_ATTACH_REUSEPORT_CBPF, std::move(program))) {
     return fail("the kernel won't sort control traffic ({}), so a flood could crowd it out",
@@ -143,6 +167,7 @@ Result<> sort_by_ticket(const std::vector<UdpSocket>& port, std::span<const Tick
                      step(BPF_ALU | BPF_RSH, 16),
                      step(BPF_ALU | BPF_MOD, static_cast<uint32_t>(port.size() / 2)),
                      step(BPF_ALU | BPF_LSH, 1),
+                     add(port.front().place()),
                      step(BPF_MISC | BPF_TAX),
                      // As `ticket_in`.
                      step(BPF_LD | BPF_LEN),

@@ -12,6 +12,7 @@
 
 #include "common/base/random.h"
 #include "common/wire/datagram.h"
+#include "common/wire/keys.h"
 
 namespace sc::quorum {
 
@@ -21,7 +22,7 @@ struct PathMark {
   uint16_t control_port = 0;  // the sender's, where it listens; 0: there is no mark
   uint16_t taken = 0;         // a bit for this datagram's path
   uint16_t heard = 0;         // one for each that has delivered since the sender's last datagram
-  uint16_t unused = 0;
+  Hallmark hallmark = 0;
 };
 static_assert(kPaths <= 8 * sizeof(PathMark::heard));
 

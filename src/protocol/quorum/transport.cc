@@ -291,6 +291,7 @@ void Transport::seal_into_outbox(Outgoing blank, const Envelope& envelope, ByteV
                                  PathMark mark) {
   if (keys_.server.empty()) return;
   if (mark.control_port != 0) mark.taken = static_cast<uint16_t>(1U << blank.path);
+  mark.hallmark = hallmark_of(keys_.server.front());
   Bytes body = encode(envelope);
   append(body, datagram);
   blank.bytes = seal(Channel::server, keys_.cluster, keys_.server.front(), body,

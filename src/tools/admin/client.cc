@@ -8,8 +8,6 @@
 namespace sc {
 namespace {
 
-constexpr int kQueueBytes = 1 << 20;  // every member answers at once
-
 LocalTime steady_now() { return LocalTime{std::chrono::steady_clock::now().time_since_epoch()}; }
 
 }  // namespace
@@ -29,9 +27,9 @@ Result<AdminTarget> load_admin_target(
 AdminResult AdminClient::run(Goal goal, Duration timeout) {
   auto socket = std::exchange(socket_, nullptr);
   if (!socket) {
-    auto opened = UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes});
+    auto opened = CommandSocket::open();
     if (!opened) return tl::unexpected(AdminError{AdminError::Kind::no_answer, opened.error()});
-    socket = std::make_shared<UdpSocket>(std::move(*opened));
+    socket = std::move(*opened);
   }
   ReceiveBuffer buffer(64);
   Operation operation(target_, std::move(goal), random_u64(), steady_now(), timeout);
@@ -39,7 +37,10 @@ AdminResult AdminClient::run(Goal goal, Duration timeout) {
   while (true) {
     // The queue is emptied first, so that a pause of this process makes no server look silent.
     for (auto batch = socket->receive(buffer); !batch.empty(); batch = socket->receive(buffer)) {
-      for (const Received& packet : batch) operation.on_packet(packet.bytes, steady_now(), sends);
+      for (const Received& packet : batch) {
+        if (socket->take_pass(packet, target_.keys)) operation.on_sign_of_life(steady_now());
+        operation.on_packet(packet.bytes, steady_now(), sends);
+      }
       if (batch.size() < buffer.capacity() || steady_now() > operation.deadline()) break;
     }
     operation.on_timer(steady_now(), sends);
@@ -50,7 +51,7 @@ AdminResult AdminClient::run(Goal goal, Duration timeout) {
       }
       return *result;
     }
-    for (const Outgoing& outgoing : sends) socket->send(outgoing.to, outgoing.bytes);
+    for (const Outgoing& outgoing : sends) socket->send(outgoing.to, outgoing.bytes, target_.keys);
     sends.clear();
     wait_readable(socket->fd(), std::max(operation.next_timer() - steady_now(), 0ns));
   }

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "platform/os/files.h"
-#include "platform/os/udp.h"
 #include "tools/admin/operation.h"
+#include "tools/fleet/command_socket.h"
 
 namespace sc {
 
@@ -28,11 +28,11 @@ class AdminClient {
   void set_latest(Latest latest) { target_.latest = std::move(latest); }
   // That of the last operation, if it went well. The next one uses it too, so that a command takes
   // one entry in each firewall on the way.
-  const std::shared_ptr<UdpSocket>& socket() const { return socket_; }
+  const std::shared_ptr<CommandSocket>& socket() const { return socket_; }
 
  private:
   AdminTarget target_;
-  std::shared_ptr<UdpSocket> socket_;
+  std::shared_ptr<CommandSocket> socket_;
 };
 
 }  // namespace sc

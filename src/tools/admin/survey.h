@@ -51,6 +51,8 @@ class Survey {
 
   void on_timer(LocalTime now, std::vector<AddressedRequest>& out);
   void on_reply(const AdminReply& reply, LocalTime now, std::vector<AddressedRequest>& out);
+  // A server that will answer in one more round trip must not count as silent meanwhile.
+  void on_sign_of_life(LocalTime now) { last_news_ = now; }
   LocalTime next_timer() const { return next_round_; }
 
   // Whether all that the extent asks for has come.

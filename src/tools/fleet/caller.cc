@@ -10,17 +10,17 @@ using Steady = std::chrono::steady_clock;
 
 constexpr size_t kWindow = 160;
 constexpr Duration kRepeatAfter = 100ms;
-// Of one server's silence, beyond the round trip.
+// Of one server's silence, beyond the round trips for a pass and for an answer.
 constexpr Duration kPatience = 750ms;
 
 }  // namespace
 
-FleetCaller::FleetCaller(std::shared_ptr<UdpSocket> socket, AdminKeys keys,
+FleetCaller::FleetCaller(std::shared_ptr<CommandSocket> socket, AdminKeys keys,
                          const std::vector<Member>& servers, Time deadline, Duration round_trip)
     : socket_(std::move(socket)),
       keys_(std::move(keys)),
       deadline_(deadline),
-      patience_(kPatience + round_trip),
+      patience_(kPatience + 2 * round_trip),
       next_nonce_(random_u64()) {
   for (const Member& member : servers) {
     // The caller doesn't know which site it stands in, so it tries both ways.
@@ -39,7 +39,7 @@ void FleetCaller::send(uint64_t nonce, Call& call, Time now) {
   const Server& server = servers_[call.server];
   const Bytes packet = seal(Channel::fleet_request, keys_.cluster, keys_.ring.front(),
                             encode(FleetRequest{nonce, server.id, call.what}));
-  for (const Address& address : server.addresses) socket_->send(address, packet);
+  for (const Address& address : server.addresses) socket_->send(address, packet, keys_);
 }
 
 void FleetCaller::repeat_or_give_up(Time now) {
@@ -55,6 +55,7 @@ void FleetCaller::repeat_or_give_up(Time now) {
 }
 
 void FleetCaller::take(const Received& packet, Time now) {
+  if (socket_->take_pass(packet, keys_)) return;
   const auto opened = open_sealed(packet.bytes, Channel::fleet_reply, keys_.cluster, keys_.ring);
   auto reply = opened ? decode<FleetReply>(opened->body) : std::nullopt;
   if (!reply) return;

@@ -10,7 +10,7 @@
 #include <memory>
 
 #include "common/wire/keys.h"
-#include "platform/os/udp.h"
+#include "tools/fleet/command_socket.h"
 #include "tools/fleet/messages.h"
 
 namespace sc {
@@ -24,8 +24,8 @@ class FleetCaller {
   // It may ask further.
   using Then = std::function<void(Answer&, Time received)>;
 
-  FleetCaller(std::shared_ptr<UdpSocket> socket, AdminKeys keys, const std::vector<Member>& servers,
-              Time deadline, Duration round_trip);
+  FleetCaller(std::shared_ptr<CommandSocket> socket, AdminKeys keys,
+              const std::vector<Member>& servers, Time deadline, Duration round_trip);
 
   // `server` is an index into those of the constructor.
   void ask(size_t server, Ask what, Then then);
@@ -54,7 +54,7 @@ class FleetCaller {
   void repeat_or_give_up(Time now);
   void take(const Received& packet, Time now);
 
-  std::shared_ptr<UdpSocket> socket_;
+  std::shared_ptr<CommandSocket> socket_;
   AdminKeys keys_;
   std::vector<Server> servers_;
   Time deadline_;

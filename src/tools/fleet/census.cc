@@ -14,7 +14,6 @@ namespace {
 using Time = FleetCaller::Time;
 using Answer = FleetCaller::Answer;
 
-constexpr int kQueueBytes = 1 << 20;
 // A listing that outgrows one page is fetched in this many ranges of ids at once.
 constexpr uint64_t kRanges = 64;
 // Twice what the sites of a roster can fill. Hosts may claim any number of others.
@@ -25,10 +24,7 @@ constexpr Troubles kByAnyServer{Trouble::old_key, Trouble::old_version, Trouble:
 
 Result<FleetCaller> open_caller(const CensusTarget& target) {
   auto socket = target.socket;
-  if (!socket) {
-    UdpSocket opened = TRY(UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes}));
-    socket = std::make_shared<UdpSocket>(std::move(opened));
-  }
+  if (!socket) socket = TRY(CommandSocket::open());
   return FleetCaller(std::move(socket), target.keys, target.servers,
                      std::chrono::steady_clock::now() + target.timeout, target.round_trip);
 }

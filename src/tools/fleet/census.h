@@ -12,7 +12,7 @@
 
 #include "common/base/result.h"
 #include "common/wire/keys.h"
-#include "platform/os/udp.h"
+#include "tools/fleet/command_socket.h"
 #include "tools/fleet/messages.h"
 
 namespace sc {
@@ -35,7 +35,7 @@ struct CensusTarget {
   AdminKeys keys;
   std::vector<Member> servers;
   Duration timeout{};
-  std::shared_ptr<UdpSocket> socket;  // null: a new one
+  std::shared_ptr<CommandSocket> socket;  // null: a new one
   Duration host_poll{};
   std::vector<ServerId> unmasked;  // the servers that a host believes alone
   Duration round_trip{};           // to the furthest server, if it is known

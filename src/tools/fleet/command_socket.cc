@@ -1,0 +1,42 @@
+#include "tools/fleet/command_socket.h"
+
+#include <algorithm>
+
+namespace sc {
+namespace {
+
+constexpr int kQueueBytes = 1 << 20;  // every member answers at once
+// A second of requests to both addresses of the most members.
+constexpr size_t kRequestsKept = 8192;
+
+}  // namespace
+
+Result<std::shared_ptr<CommandSocket>> CommandSocket::open() {
+  UdpSocket socket = TRY(UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes}));
+  return std::make_shared<CommandSocket>(std::move(socket));
+}
+
+void CommandSocket::send(const Address& to, ByteView request, const AdminKeys& keys) {
+  if (recent_.size() == kRequestsKept) recent_.pop_back();
+  recent_.push_front({to, marked(request, passes_[to], keys)});
+  socket_.send(to, recent_.front().bytes);
+}
+
+bool CommandSocket::take_pass(const Received& packet, const AdminKeys& keys) {
+  const auto offer = PassOffer::open(packet.bytes, keys);
+  if (!offer) return false;
+  const auto is_named = [&](const Outgoing& request) {
+    return PassOffer::name_of(request.bytes) == offer->request;
+  };
+  // One request may have gone to both of a server's addresses, and a reply may come from a third.
+  auto request = std::ranges::find_if(
+      recent_, [&](const Outgoing& one) { return one.to == packet.from && is_named(one); });
+  if (request == recent_.end()) request = std::ranges::find_if(recent_, is_named);
+  if (request == recent_.end()) return false;
+  passes_[request->to] = offer->pass;
+  socket_.send(request->to, marked(request->bytes, offer->pass, keys));
+  recent_.erase(request);
+  return true;
+}
+
+}  // namespace sc
