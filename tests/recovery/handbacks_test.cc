@@ -251,7 +251,7 @@ TEST_F(HandingBack, HostsBehindOneAddressCountAsOneAndOutvoteEachOther) {
   }
 }
 
-TEST_F(HandingBack, OneKeyCannotCrowdOutOrOutweighOthersWithForgedAddresses) {
+TEST_F(HandingBack, ForgedAddressesOfOneKeyHoldUpTheVoteButDoNotSetTheTime) {
   add_hosts(1000, 500ms);
   EXPECT_FALSE(take(0s));
   for (uint32_t ip = 1; ip <= 16; ++ip) {
@@ -332,7 +332,7 @@ TEST_F(HandingBackAcrossSites, AServerThatHasASpanWaitsForNoOtherSite) {
   EXPECT_TRUE(truth_wins(kEra, 800ms));
 }
 
-TEST_F(HandingBackAcrossSites, OneKeyCannotCrowdOutOthersWithForgedSites) {
+TEST_F(HandingBackAcrossSites, ForgedSitesOfOneKeyHoldUpTheVoteButDoNotSetTheTime) {
   for (SiteId site = 1; site <= 100; ++site) add_site(site, 60, 500ms);
   for (const uint64_t key : {2, 3}) add_site(2, 8, 0ns, key);
   EXPECT_FALSE(take(1500ms));

@@ -121,6 +121,19 @@ TEST_F(Responding, TheFirstContactIsInTheHostsRegionHoweverManySitesThereAre) {
   }
 }
 
+TEST_F(Responding, AChallengeFitsTheFullestReplyAndEndsWithTheSpanThatEarnedIt) {
+  service.utc = UtcOffset{kNoon};
+  service.wants_handback = true;
+  service.challenges.cluster() = {{kClusterScope, service.era, {kNow.ticks, {kNoon, kNoon}}}, {4}};
+  const auto challenged = [&](uint64_t host, Duration lead) {
+    const HandedTime time{kClusterScope, {kNoon + lead, kNoon + 2ms}};
+    return ask({.host = host, .era = service.era, .times = {{time}}}).challenged;
+  };
+  EXPECT_TRUE(challenged(4, 1ms));
+  EXPECT_FALSE(challenged(4, 0ms));
+  EXPECT_FALSE(challenged(5, 1ms));
+}
+
 TEST_F(Responding, PassesHandbacksUpOnlyWhenWanted) {
   const HostRequest request{.host = 4,
                             .era = service.era,

@@ -11,4 +11,6 @@ Each count runs through all scopes by itself. Otherwise forged addresses that na
 though it still can't set the time. No rule avoids that: the servers see the same in this bug and in that forgery, with the truth on opposite sides.
 
 **Tests.** The case of this name, and `HandingBack.NeitherMostKeysNorMostAddressesSetTheTimeAlone`. The two tests `OneKeyCannotCrowdOut…` asked for the narrow
-span of the 16, which is this bug. They now ask that the forged time is not taken.
+span of the 16, which is this bug. They now ask that the forged time is not taken, and are named `ForgedAddresses…` and `ForgedSites…` for that. `hosts_of_one_key_hold_up_the_handback` shows the cost, and is expected to fail.
+
+An echo that only the true holder of an address could give would stop forgery from afar. It was not built: agents of 0.5.0 can't give one, and one machine may hold many real addresses.

@@ -1,6 +1,6 @@
 # A wild host stays wrong beside servers that covered a step
 
-Found by the swarm, which then stopped drawing it, and shown on real processes by a tester of the clocks, a model. **Not fixed: no node can tell.**
+Found by the swarm, which then stopped drawing it, and shown on real processes by a tester of the clocks, a model. It has [since been fixed](../windows/jumped-host-hides-in-a-stepped-servers-span.md). This is why we first gave up.
 
 In a site of three servers and three hosts, one host's clocks all jumped 50 ms ahead as the servers' wall clocks stepped by 400 ms. The servers
 covered the step, and two sound hosts are too few to narrow them. The wild host's span lay within theirs, so it read wrongly for
@@ -16,4 +16,4 @@ are promised not to happen. This was reasoned, not built.
 
 Three sound hosts, or a second site, narrow the servers again, and the wild host is then caught at its next sync.
 
-Test, expected to fail: `wild_host_beside_stepped_servers`.
+Test: `wild_host_beside_stepped_servers`.

@@ -1,13 +1,25 @@
 # A jumped host hides in a stepped server's span
 
-Traced by the tester of the swarm, a model (K19, K20). **Not fixed.**
+Found by the swarm, and traced by its tester, a model (K19, K20).
 
-One host of three jumps 2 ms forward just as the only server's wall clock steps by 13 ms. The server covers the step, so its span holds the host's wrong one. The host stays wrong for seconds, and reports no window.
+One host of three jumps 2 ms forward just as the only server's wall clock steps by 13 ms. The server covers the step, so its span holds the host's wrong one. The host stayed wrong for seconds, and reported no window.
 
-Take a second run, in which that host is sound, the server and the other two hosts freeze for 2 ms, and the server's wall clock steps by 13 ms. All counters differ just as in the first, so every node sees the same.
-There the host's span is the only right one. Servers allow for two wrong hosts, so they can't choose either.
+**Why we first gave up.** Take a second run, in which that host is sound, the server and the other two hosts freeze for 2 ms, and the server's wall clock steps by 13 ms. Every node sees the same, so nobody can choose a side.
+The cautious branch seemed to be that any host widens whose counter shifts against such a server. But every true freeze of a site's servers looks like that to every sound host.
 
-The cautious branch is for any host that sees its counter shift against a server that has covered a step to widen over both, and report a window. The tester kept the samples across the step, and the scenario passed.
-But every true freeze of a site's servers looks like that to every sound host. All would widen by the freeze, and could no longer give the servers a narrow time back. We did not try it.
+**What that missed.** Nobody needs to choose, and the server can tell those two runs from a plain freeze, in which no host keeps step with its counter.
 
-`doubtful` now lists no clear time until answers have bettered the wrong edge. Once drift has covered the jump, it does.
+**Rule.** A server that covers a step remembers its span from before (`HostsAhead`). It challenges the hosts that are ahead of that, if hosts that kept step contradict them, and they are too few to win a vote: under three, or no more than those others.
+A challenged host drops its span, takes the servers', which holds both sides, and reports a window. The reply is full, so the flag takes the place of its UTC.
+
+| | before | after |
+| --- | --- | --- |
+| this case: how long the host is wrong | over 11 s | 0.73 s |
+| 1,200 drawn scenarios of this kind, with 3 to 6 hosts, at levels 3 and 4: those that fail | 64 | 0 |
+
+**Cost.** In the second run, the sound host widens to the servers' span, and reports a window though its reads were right. That takes hosts that were frozen with the servers, and whose wall clocks are not set within about 0.7 s.
+
+**What stays open.** If every host jumps, none contradicts. That run is the same as a freeze of the servers alone, after which hosts are promised not to widen. In the case, the error lasts until drift covers it.
+Agents and servers of 0.5.0 act as before.
+
+Tests: the case of this name, `seed-510030642`, `wild_host_beside_stepped_servers` and `AfterACoveredStep.*`. `only-host-jumps-beside-stepped-servers` is expected to fail.

@@ -63,9 +63,11 @@ void OwnClock::Window::admit_jump(Duration jump) {
 void OwnClock::admit_jump(Duration jump, const Since& since, AgentCounts& counts) {
   admit_covered_freeze(jump, since, counts);
   probation_ = kRoundsOnProbation;
+  freeze_covered_ = false;
 }
 
 void OwnClock::admit_covered_freeze(Duration jump, const Since& since, AgentCounts& counts) {
+  freeze_covered_ = !on_probation();
   for (const Scope scope : kScopes) {
     Window& window = windows_[scope];
     if (const auto& from = since[scope])

@@ -25,6 +25,8 @@ class OwnClock {
   bool jumped() const { return jumped_; }  // in this round
   // It was lately caught and may not be done, so spans yield to any news.
   bool on_probation() const { return probation_ > 0; }
+  // The latest window was found when the span had long been right again, so readers keep theirs.
+  bool freeze_covered() const { return freeze_covered_; }
   LocalTime synced() const { return synced_; }  // the last time before this round
 
   // Takes over a window that has no end yet.
@@ -71,6 +73,7 @@ class OwnClock {
   LocalTime synced_{-kLargestTicks};
   uint8_t probation_ = 0;  // rounds
   bool jumped_ = false;
+  bool freeze_covered_ = false;
 };
 
 }  // namespace sc

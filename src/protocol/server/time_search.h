@@ -6,6 +6,7 @@
 // servers is wrong, since neither can outvote the other.
 
 #include "protocol/recovery/handbacks.h"
+#include "protocol/recovery/hosts_ahead.h"
 #include "protocol/server/time_state.h"
 
 namespace sc {
@@ -24,7 +25,12 @@ class TimeSearch {
 
   void add(const Handback& handback, const TimeState& state, const Instant& now) {
     handbacks_.add(handback, now, began_, state.own_scopes);
+    ahead_.add(handback, now, began_);
   }
+  // The first is for the next oscillator's second, if this one ends by covering a step.
+  HostsAhead before_covering(const TimeState& state, LocalTime now) const;
+  void after_covering(HostsAhead ahead) { ahead_ = std::move(ahead); }
+  PerScope<Challenge> challenges(LocalTime now) const { return ahead_.challenges(now); }
   void on_pause(Duration length, LocalTime now) { handbacks_.on_pause(length, now); }
   // Once a round. `awaits_pin`: it is an anchor, and has yet to be pinned. False if the hosts show
   // that its own time is wrong.
@@ -38,6 +44,7 @@ class TimeSearch {
   PerScope<bool> parted_;  // until the span is healthy again
   bool answered_ = false;  // a vote of the hosts has given a span
   Handbacks handbacks_;
+  HostsAhead ahead_;
 };
 
 }  // namespace sc

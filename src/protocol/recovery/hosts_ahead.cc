@@ -1,0 +1,60 @@
+#include "protocol/recovery/hosts_ahead.h"
+
+#include <algorithm>
+
+#include "protocol/recovery/handbacks.h"
+
+namespace sc {
+namespace {
+
+constexpr size_t kMostHosts = 64;
+
+}  // namespace
+
+bool HostsAhead::in_use() const {
+  return std::ranges::any_of(uncovered_.all, [](const Ceiling& one) { return one.id != 0; });
+}
+
+void HostsAhead::add(const Handback& handback, const Instant& now, LocalTime not_before) {
+  if (handback.clock == 0 || handback.received.oscillator != now.oscillator) return;
+  const LocalTime received = handback.received.ticks;
+  for (const Scope scope : kScopes) {
+    const Ceiling& own = uncovered_[scope];
+    const HandedTime& time = handback.times[scope];
+    auto& hosts = hosts_[scope];
+    if (!own.applies_to(time, handback.era_of(scope)) || !plausible(time.span) ||
+        !plausible(time.echo_latest) ||
+        (hosts.size() == kMostHosts && !hosts.contains(handback.clock)))
+      continue;
+    Host& host = hosts[handback.clock] = {own.is_below(time, received)};
+    if (host.ahead || !echoes(handback, now, not_before)) continue;
+    const Estimate theirs = estimate_from(handback, scope);
+    if (theirs.span.latest >= own.time.at(received, own.era.rates()).earliest)
+      host.in_step = theirs;
+  }
+}
+
+PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
+  PerScope<Challenge> all;
+  for (const Scope scope : kScopes) {
+    if (hosts_[scope].empty()) continue;
+    Challenge challenge{uncovered_[scope]};
+    const Rates rates = challenge.ceiling.era.rates();
+    std::vector<ClusterTime> edges;
+    for (const auto& [clock, host] : hosts_[scope]) {
+      if (host.ahead) challenge.hosts.push_back(clock);
+      if (host.in_step) edges.push_back(host.in_step->at(now, rates).latest);
+    }
+    const size_t ahead = challenge.hosts.size();
+    const size_t needed = ahead < kEnoughHosts ? 1 : ahead;
+    if (ahead == 0 || edges.size() < needed) continue;
+    std::ranges::sort(edges);
+    Estimate& time = challenge.ceiling.time;
+    time = {now, time.at(now, rates)};
+    time.span.latest = std::max(time.span.latest, edges[needed - 1]);
+    all[scope] = std::move(challenge);
+  }
+  return all;
+}
+
+}  // namespace sc

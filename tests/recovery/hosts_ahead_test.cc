@@ -1,0 +1,71 @@
+#include "protocol/recovery/hosts_ahead.h"
+
+#include <gmock/gmock.h>
+
+namespace sc {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Era kEra{3, 100, 150, 250ms};
+constexpr Instant kNow{9, LocalTime{10s}};
+
+Span span_at(Duration lead, Duration half_width = 100us) {
+  const ClusterTime time{1000h + lead};
+  return Span{time, time}.padded(half_width);
+}
+
+class AfterACoveredStep : public testing::Test {
+ protected:
+  // `lead` is over the server's counter.
+  Handback next_host(Duration lead, Duration half_width = 100us) {
+    const Span span = span_at(lead, half_width);
+    return {.era = kEra,
+            .times = {{HandedTime{kClusterScope, span, {}, span.latest}}},
+            .received = kNow,
+            .echo_replied = kNow,
+            .clock = ++last_host};
+  }
+  void add_hosts(int count, Duration lead, Duration half_width = 100us) {
+    for (int n = 0; n < count; ++n) hosts.add(next_host(lead, half_width), kNow, {});
+  }
+  std::vector<OscillatorId> challenged(Duration lead) const {
+    const Challenge challenge = hosts.challenges(kNow.ticks).cluster();
+    return challenge.ceiling.is_below({.span = span_at(lead)}, kNow.ticks)
+               ? challenge.hosts
+               : std::vector<OscillatorId>{};
+  }
+
+  HostsAhead hosts{PerScope<Ceiling>{{Ceiling{kClusterScope, kEra, {kNow.ticks, span_at(0ns)}}}}};
+  OscillatorId last_host = 0;
+};
+
+TEST_F(AfterACoveredStep, OneHostThatKeptStepChallengesTwoThatAreAhead) {
+  add_hosts(2, 2ms);
+  EXPECT_THAT(challenged(2ms), IsEmpty()) << "the server may have been frozen";
+  add_hosts(1, 0ns);
+  EXPECT_THAT(challenged(2ms), ElementsAre(1, 2));
+}
+
+TEST_F(AfterACoveredStep, HostsThatCanWinAVoteKeepTheirSpans) {
+  add_hosts(3, 2ms);
+  add_hosts(2, 0ns);
+  EXPECT_THAT(challenged(2ms), IsEmpty());
+  add_hosts(1, 0ns);
+  EXPECT_THAT(challenged(2ms), SizeIs(3));
+}
+
+TEST_F(AfterACoveredStep, AWideHostALateRequestAndAHostThatIsBehindChallengeNobody) {
+  add_hosts(1, 2ms);
+  add_hosts(1, 0ns, 2ms);
+  add_hosts(1, -5ms);
+  Handback undated = next_host(0ns);
+  undated.echo_replied.reset();
+  hosts.add(undated, kNow, {});
+  EXPECT_THAT(challenged(2ms), IsEmpty());
+}
+
+}  // namespace
+}  // namespace sc
