@@ -248,6 +248,26 @@ TEST(Windows, AJumpBackHidesNoJumpForwardBeforeIt) {
   }
 }
 
+TEST(Windows, NotEvenIfTheAgentRestartsBeforeItSyncs) {
+  Site site(3, 1);
+  FakeHost& host = site.hosts[0];
+  site.loss = 1;
+  host.offset += 30s;
+  site.run(2s);
+  const Span wrong = site.span(host).value();
+  host.offset -= 30s;
+  site.wake(host);
+  site.run(10ms);
+  const Bytes notes = encode(AgentNotes{.report = host.agent.report()});
+  site.restart(host);
+  host.agent.resume_doubt(Scope::cluster, decode<AgentNotes>(notes).value().report.doubt);
+  site.loss = 0;
+  site.run(3s);
+  const Span window = host.agent.report().doubt.stamps();
+  EXPECT_GE(window.latest, wrong.earliest);
+  EXPECT_LT(window.latest, wrong.earliest + 10s);
+}
+
 TEST(Windows, AJumpTheOtherWayReplacesNoWindowThatHasJustEnded) {
   for (const Duration first : {10s, -10s}) {
     Site site(3, 1);

@@ -59,6 +59,13 @@ TEST(ReachFile, GivesTheNextAgentOfItsClusterTheLatestWindow) {
   EXPECT_FALSE(ReachFile(path, 1)[Scope::site]);
 }
 
+TEST(DoubtBook, ALaterWindowEndsNoSoonerThanOneThatTheLastAgentLeft) {
+  const DoubtBook book({}, {1, kNoon, kNoon + 1min}, kNoon);
+  const DoubtfulWindow latest = book.latest({kNoon + 2s, kNoon + 3s, -1s}, 1, kEra);
+  EXPECT_EQ(latest.count, 2);
+  EXPECT_EQ(latest.to, kNoon + 1min);
+}
+
 TEST(DoubtBook, ANewEraDoubtsTheReadsSinceTheLastTest) {
   DoubtBook book({.complete_since = kNoon - 1h}, {}, kNoon);
   book.note_reads({{}, kEra, sound().estimate}, kSynced + 30s);

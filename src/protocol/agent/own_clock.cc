@@ -31,6 +31,17 @@ std::optional<LocalTime> own_shift(std::span<Source> sources, const Ballot& ball
   return since;
 }
 
+// The next agent may have to end an open window, and knows only its jumps.
+Doubt OwnClock::doubt(Scope scope) const {
+  const Window& window = windows_[scope];
+  Doubt told = window.doubt;
+  if (window.open && window.least_until > told.from) {
+    told.add_jump(window.least_until - told.from);
+    told.add_jump(window.doubt.jump);
+  }
+  return told;
+}
+
 void OwnClock::begin_round(const HeldSpans& held, const Since& tested, bool counts) {
   jumped_ = false;
   if (counts && probation_ > 0) --probation_;

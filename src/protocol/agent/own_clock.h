@@ -21,7 +21,7 @@ class OwnClock {
 
   // The latest window. It only grows until it has an end and a later sync has passed that, so
   // whoever looks after each round sees every window whole.
-  const Doubt& doubt(Scope scope = Scope::cluster) const { return windows_[scope].doubt; }
+  Doubt doubt(Scope scope = Scope::cluster) const;
   bool jumped() const { return jumped_; }  // in this round
   // It was lately caught and may not be done, so spans yield to any news.
   bool on_probation() const { return probation_ > 0; }
