@@ -107,6 +107,9 @@ TEST_F(Ballots, OneIsEnoughInAnUnmaskedSiteUntilALaterRoster) {
   unmasked = true;
   list(kHome);
   vote(kHome, 1);
+  EXPECT_FALSE(ballot.result(kHome)) << "nobody else has been asked";
+  ballot.trust().canvass({});
+  vote(kHome, 1);
   EXPECT_TRUE(ballot.result(kHome));
   ++version;
   vote(kAway, 1);

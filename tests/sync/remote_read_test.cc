@@ -339,6 +339,49 @@ TEST_F(StaleSeed, IsNotBelievedAloneWhileOthersAnswer) {
   }
 }
 
+// Its clocks were frozen, so it has yet to miss its steerer.
+TEST_F(StaleSeed, IsNotBelievedAloneThoughItClaimsASteerer) {
+  alter = [](Service& service) { service.era.id = 5; };
+  error = -3s;
+  for (int n = 0; n < 20; ++n) {
+    open("a");
+    EXPECT_FALSE(read().value().unmasked);
+  }
+}
+
+TEST_F(Remote, ASitesOnlyServerIsNotBelievedOnceOtherSitesKnowBetter) {
+  roster = roster_of({{"a", 1}, {"b", 2}});
+  open("a");
+  EXPECT_TRUE(read().value().unmasked);
+  alter = [before = roster, held = changes](Service& service) {
+    if (service.site == id_of("a")) service.set_roster(before, held);
+  };
+  roster = std::make_shared<Roster>(*roster);
+  roster->settings.unmasked_sites.clear();
+  ++roster->version;
+  changes = {5, 5};
+  error = -3s;
+  EXPECT_FALSE(read().value().unmasked);
+}
+
+TEST_F(Remote, ADeadMinorityDelaysNoReadThatRestsOnOneServer) {
+  open("b", {3});
+  down = {0};
+  for (int n = 0; n < 3; ++n) {
+    EXPECT_TRUE(read().value().unmasked);
+    EXPECT_EQ(silences, 0);
+  }
+}
+
+TEST_F(Remote, TheOnlyServerOfAClusterTakesOneRequest) {
+  roster = roster_of({{"a", 1}});
+  open("a");
+  EXPECT_TRUE(read());
+  requests = 0;
+  EXPECT_TRUE(read());
+  EXPECT_EQ(requests, 1);
+}
+
 TEST_F(StaleSeed, DeniesNoScopeWhileOthersAnswer) {
   roster->settings.regions = {{"north", {"a", "b"}}};
   stray_roster->settings.unmasked_sites = {};

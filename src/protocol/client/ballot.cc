@@ -83,7 +83,7 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
                                                std::span<const Address> seeds,
                                                const std::function<Staying()>& choose) {
   const std::optional<VoterId> asked = awaiting(reply.nonce);
-  if (!asked && !inquired && !trust_.take_inquiry(reply.nonce)) return std::nullopt;
+  if (!asked && !inquired && !trust_.take_inquiry(reply)) return std::nullopt;
   const auto before = std::pair{trust_.revision(), scopes_};
   const bool stray = trust_.is_stray(reply);
   Receipt receipt{.verdict = trust_.admit(reply, asked ? asked->server : 0, received),
@@ -117,7 +117,8 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   std::erase_if(votes_, [&](const Vote& vote) { return vote.who == voter->who; });
   receipt.who = voter->who;
   receipt.usable = receipt.verdict == Verdict::used && trust_.ready();
-  if (!trust_.vouched() && edition(voter->who.site).gives_credit())
+  const Edition& its = edition(voter->who.site);
+  if (its.sources_needed() == 1 ? !trust_.canvassed() : its.floor() > 0ns && !trust_.vouched())
     receipt.doubts_roster = std::exchange(receipt.usable, false);
   if (receipt.usable) cast(*voter, reply, received, receipt);
   return receipt;

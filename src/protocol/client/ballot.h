@@ -68,7 +68,6 @@ struct Edition {
   const Declarations& credit() const { return saved ? declared : lasting; }
   size_t sources_needed() const { return credit().unmasked ? 1 : 2; }
   Duration floor() const { return credit().floor; }
-  bool gives_credit() const { return sources_needed() == 1 || floor() > 0ns; }
   // Versions rise, except that a later steerer may lack a change that was never saved.
   bool precedes_roster_of(const HostReply& reply) const;
   // Learns from any reply whether this roster is saved, or has been followed by another.

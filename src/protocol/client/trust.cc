@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <utility>
+
+#include "common/base/vectors.h"
 
 namespace sc {
 namespace {
@@ -87,10 +90,7 @@ Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
   }
   confirmed_ = now;
   stray_voted_ = false;
-  if (reply.in_touch()) {
-    vouched_ = true;
-    if (std::erase_if(strangers_, std::mem_fn(&Stranger::listed)) > 0) check_ready();
-  }
+  if (reply.in_touch()) vouched_ = true;
   revision_ += reply.changes.saved > memory_.saved_changes ? 1 : 0;
   memory_.saved_changes = std::max(memory_.saved_changes, reply.changes.saved);
   memory_.heard.add({reply.changes.saved, reply.offer == Offer::time ? reply.changes.epoch : 0});
@@ -187,14 +187,30 @@ void Trust::compare(const Directory& directory, std::span<const Address> seeds) 
 }
 
 void Trust::canvass(std::span<const Address> servers) {
+  std::erase_if(strangers_, [&](const Stranger& one) {
+    return one.listed && std::ranges::count(servers, one.address()) == 0;
+  });
   for (const Address& address : servers) {
     if (std::ranges::count(strangers_, address, &Stranger::address) == 0)
       strangers_.push_back({.inquiry = {address}, .listed = true});
   }
-  for (Stranger& stranger : strangers_) stranger.ask_again();
-  vouched_ = true;
+  canvassed_ = true;
+  if (strangers_.size() < 2) return;  // there is nobody else to ask
+  for (Stranger& stranger : strangers_) {
+    // Nobody waits for a silent one, so its reply must count however late it comes.
+    if (!stranger.silent) stranger.inquiry.nonce = 0;
+    stranger.canvassed = true;
+  }
+  vouchers_.clear();
   tries_ = 0;
-  ready_ = strangers_.empty();
+  ready_ = false;
+}
+
+// Any majority has a server that holds the first change which the reader has missed.
+void Trust::count_voucher(ServerId server) {
+  if (!has(vouchers_, server)) vouchers_.push_back(server);
+  if (2 * vouchers_.size() <= strangers_.size()) return;
+  for (Stranger& stranger : strangers_) stranger.canvassed = false;
 }
 
 void Trust::hear_late(uint64_t nonce) {
@@ -202,39 +218,43 @@ void Trust::hear_late(uint64_t nonce) {
 }
 
 void Trust::check_ready() {
-  const auto done = [](const Stranger& one) { return one.answered || one.silent; };
+  const auto done = [](const Stranger& one) { return !one.owes_an_answer() || one.silent; };
   ready_ = ready_ || (compared_ && std::ranges::all_of(strangers_, done));
 }
 
 std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
   std::vector<Inquiry> due;
   const bool first = !ready_ && tries_ == 0;
-  const bool all = std::ranges::all_of(strangers_, &Stranger::answered);
+  const bool all = std::ranges::none_of(strangers_, &Stranger::owes_an_answer);
   const Duration later = all ? kAfterAnAnswer : kBetweenLaterInquiries;
   if (strangers_.empty() || (!first && !passed(ready_ ? later : kBetweenTries, inquired_, now)))
     return due;
   inquired_ = now;
   if (ready_) {
-    Stranger& next = strangers_[tries_++ % strangers_.size()];
-    next.ask_again();
+    auto open = strangers_ | std::views::filter(
+                                 [](const Stranger& one) { return !one.listed || one.canvassed; });
+    if (open.empty()) return due;
+    Stranger& next = *std::ranges::next(open.begin(), tries_++ % std::ranges::distance(open));
+    next.answered = false;
     next.inquiry.nonce = random() | 1;
     return {next.inquiry};
   }
   ready_ = ++tries_ > kTries;
-  for (auto& [inquiry, answered, listed, silent] : strangers_) {
-    if (ready_) silent = !answered;
-    if (answered || ready_) continue;
+  for (Stranger& stranger : strangers_) {
+    if (ready_) stranger.silent = stranger.owes_an_answer();
+    if (!stranger.owes_an_answer() || ready_) continue;
     // A nonce lasts through the tries, so that a far seed isn't outrun by them.
-    if (inquiry.nonce == 0) inquiry.nonce = random() | 1;
-    due.push_back(inquiry);
+    if (stranger.inquiry.nonce == 0) stranger.inquiry.nonce = random() | 1;
+    due.push_back(stranger.inquiry);
   }
   return due;
 }
 
-bool Trust::take_inquiry(uint64_t nonce) {
+bool Trust::take_inquiry(const HostReply& reply) {
   const auto found = std::ranges::find(
-      strangers_, nonce, [](const Stranger& stranger) { return stranger.inquiry.nonce; });
-  if (nonce == 0 || found == strangers_.end()) return false;
+      strangers_, reply.nonce, [](const Stranger& stranger) { return stranger.inquiry.nonce; });
+  if (reply.nonce == 0 || found == strangers_.end()) return false;
+  if (found->canvassed && reply.in_touch() && !is_stray(reply)) count_voucher(reply.server);
   *found = {.inquiry = {found->inquiry.to}, .answered = true, .listed = found->listed};
   check_ready();
   return true;
@@ -242,7 +262,9 @@ bool Trust::take_inquiry(uint64_t nonce) {
 
 void Trust::ask_seeds_again() {
   for (Stranger& stranger : strangers_)
-    stranger = {.inquiry = {stranger.inquiry.to}, .listed = stranger.listed};
+    stranger = {.inquiry = {stranger.inquiry.to},
+                .canvassed = stranger.canvassed,
+                .listed = stranger.listed};
   tries_ = 0;
   ready_ = false;
   check_ready();

@@ -8,9 +8,11 @@
 // 3. the seeds outside the roster have had their say, since a stray's roster omits the servers that
 //    would expose it;
 // 4. it is not narrowed by a floor that the host's own round trips have disproved; and
-// 5. if it rests on a floor, or is to be believed alone, the roster is vouched for. A server with
-// no
-//    steerer can't do that, since it may have missed the withdrawal. All others are then asked.
+// 5. if it rests on a floor, or is to be believed alone, the roster is vouched for, since its
+// server
+//    may have missed the withdrawal. For a floor, any server with a steerer can vouch. But no
+//    server can for its being believed alone, as it knows of its steerer only by the clock that is
+//    in doubt. Otherwise all known servers are asked.
 //
 // Where scopes have their own steerers, the first two rules go by scope. A stray that a directory
 // lists still gives its region's and its site's time, if its own roster gives that scope the same
@@ -91,11 +93,12 @@ class Trust {
   void ask_seeds_again();
 
   // Rule 5: a server that has a steerer has replied, or all have been asked.
-  bool vouched() const { return vouched_; }
+  bool vouched() const { return vouched_ || canvassed_; }
+  bool canvassed() const { return canvassed_; }
   // For a reader that has not been listening.
-  void doubt_roster() { vouched_ = false; }
-  // Holds time back until these have had their say, or one that has a steerer. It doesn't wait for
-  // those that were silent the last time.
+  void doubt_roster() { vouched_ = canvassed_ = false; }
+  // Holds time back until these have had their say, or most of them have answered with a steerer.
+  // It doesn't wait for those that were silent the last time.
   void canvass(std::span<const Address> servers);
   // A reply of any age shows that its server is silent no longer.
   void hear_late(uint64_t nonce);
@@ -112,17 +115,14 @@ class Trust {
  private:
   friend class Ballot;
   struct Stranger {
-    Inquiry inquiry;  // nonce 0: none is in flight
-    bool answered = false;
-    bool listed = false;  // it is in the roster, and asked only for rule 5
-    bool silent = false;  // through all tries, and since
+    Inquiry inquiry;         // nonce 0: none is in flight
+    bool answered = false;   // for rule 3
+    bool canvassed = false;  // rule 5 has yet to hear it
+    bool listed = false;     // it is in the roster, and asked only for rule 5
+    bool silent = false;     // through all tries, and since
 
     Address address() const { return inquiry.to; }
-    // Nobody waits for a silent one, so its reply must count however late it comes.
-    void ask_again() {
-      if (!silent) inquiry.nonce = 0;
-      answered = false;
-    }
+    bool owes_an_answer() const { return canvassed || (!listed && !answered); }
   };
   struct Floor {
     ListedFloor listed;  // when it was first beaten
@@ -152,13 +152,14 @@ class Trust {
   void compare(const Directory& directory, std::span<const Address> seeds);
   // `directory` is the newest, of any site.
   void on_newest(const Directory& directory) { memory_.home_servers = directory.home_servers; }
-  // Whether the nonce is that of an inquiry, which is then answered.
-  bool take_inquiry(uint64_t nonce);
+  // Whether it is the reply to an inquiry, which is then answered.
+  bool take_inquiry(const HostReply& reply);
   // Rule 4. True if this exchange took less than the two floors, which were in use until now.
   bool disproves(const ListedFloor& listed, const HostReply& reply, LocalTime sent,
                  LocalTime heard);
   // A directory gives this floor. If it has been lowered, it gets a trial of its own.
   void on_floor(const ListedFloor& listed);
+  void count_voucher(ServerId server);
   void check_ready();
   void remember_floors();
 
@@ -171,13 +172,15 @@ class Trust {
   LocalTime inquired_;
   std::vector<Floor> floors_;
   std::vector<Stranger> strangers_;
-  uint32_t listed_servers_ = 0;  // of its site, by the directory of that which is in use
+  std::vector<ServerId> vouchers_;  // they have answered the last canvass, and have a steerer
+  uint32_t listed_servers_ = 0;     // of its site, by the directory of that which is in use
   std::vector<Layout> layouts_;  // as directories have shown them, the last that was of use first
   uint32_t revision_ = 0;
   uint32_t tries_ = 0;
   bool ready_ = false;
   bool compared_ = false;
   bool vouched_ = false;
+  bool canvassed_ = false;
   bool stray_voted_ = false;  // since `confirmed_`
 };
 
