@@ -166,6 +166,17 @@ TEST_F(OwnScopes, ServersThatMissedAChangeElsewhereStillGiveTheSitesTime) {
     EXPECT_EQ(handback.times.cluster().echo_latest, ClusterTime{});
 }
 
+TEST_F(OwnScopes, SoTheyDoToAnAgentThatRestartedOutOfTheirReach) {
+  change_roster_unseen([this] { add_servers("b", 1); });
+  for (FakeServer& server : home()) server.reachable = false;
+  for (FakeHost& host : hosts) restart(host);
+  reload_seeds();
+  run(3s);
+  for (FakeServer& server : home()) server.reachable = true;
+  run(3s);
+  EXPECT_LT(widest(Scope::site), kHealthyWidth);
+}
+
 TEST_F(OwnScopes, ServersThatMissedAChangeOfTheirOwnSiteDoNot) {
   change_roster_unseen([this] {
     add_servers("a", 3);

@@ -45,6 +45,63 @@ TEST(Scopes, AnotherSiteStandsInOnlyForTheScopesThatItShares) {
   EXPECT_NEAR(world.width(Scope::site) / 1.0ms, 7, 0.2);  // the drift of 20 s
 }
 
+// The cluster's time is narrowest from site c, and the region's can only come from site b.
+struct FarRegion : Regions {
+  FarRegion() : Regions("a") {
+    wan[{"a", "b"}] = 20ms;
+    wan[{"a", "c"}] = 1ms;
+  }
+  void expect_both_scopes() {
+    run(3s);
+    EXPECT_TRUE(healthy(run(80s), 1ms + 2 * kHealthyWidth));
+    for (const FakeHost& host : hosts)
+      EXPECT_LT(span(host, Scope::region).value().half_width(), 21ms);
+  }
+};
+
+TEST(Scopes, AThirdSiteGivesTheRegionUntilHomeIsBack) {
+  FarRegion world;
+  world.set_site_a(false);
+  world.expect_both_scopes();
+  world.set_site_a(true);
+  world.run(2s);
+  EXPECT_LT(world.run(5s).requests, 20 * 5 * 11);
+}
+
+TEST(Scopes, AHomeWithoutFramesDoesNotCountAsGivingTheRegion) {
+  FarRegion world;
+  for (size_t n = 0; n < 3; ++n) {
+    world.servers[n].last_frame = world.truth();
+    world.servers[n].takeover = 100ms;
+  }
+  world.expect_both_scopes();
+}
+
+TEST(Scopes, ASiteOfTheRegionThatIsDownToOneServerIsPassedOver) {
+  FarRegion world;
+  world.add_servers("office", 2);
+  world.servers.back().up = false;
+  world.run(1s);
+  world.set_site_a(false);
+  world.expect_both_scopes();
+}
+
+TEST(Scopes, AHostThatStaysAtHomeGetsTheRegionThatItsServersLack) {
+  Regions world("a");
+  world.change_settings([](Settings& settings) { settings.feature_level = kOwnScopesLevel; });
+  for (size_t n = 0; n < 3; ++n) world.servers[n].lacks[Scope::region] = true;
+  EXPECT_TRUE(healthy(world.run(20s)));
+  EXPECT_LT(world.width(Scope::region), 1ms + kHealthyWidth);
+}
+
+TEST(Scopes, ALiarInTheThirdSiteIsOutvoted) {
+  FarRegion world;
+  world.servers[3].error = world.servers[6].error = 30ms;
+  world.set_site_a(false);
+  world.expect_both_scopes();
+  EXPECT_EQ(world.total(&AgentCounts::jumps), 0);
+}
+
 TEST(Scopes, ASiteWithoutServersHasNoneOfItsOwn) {
   Regions world("office");
   const Published page = world.hosts[0].agent.published();

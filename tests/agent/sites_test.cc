@@ -483,6 +483,36 @@ TEST(Sites, HostsWhoseSeedsAreGoneOutlastADirectoryOfDeadAddresses) {
   EXPECT_EQ(world.hosts_in(AgentState::synced), 10);
 }
 
+TEST(Sites, ARemovedContactTellsHostsOfTheirNewServers) {
+  Sites world("a");
+  world.run(1s);
+  world.set_site_a(&FakeServer::up, false);
+  world.add_servers("a", 2);
+  for (size_t n = 0; n < 9; ++n) world.remove_server(n);
+  world.run(3s);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), 100);
+}
+
+TEST(Sites, HostsWithNoServersDoNotBackOffWhileOthersAnswerWithoutTime) {
+  Sites world("edge");
+  for (FakeServer& server : world.servers) server.has_time = false;
+  world.run(10s);
+  EXPECT_LT(world.run(10s).requests, 100 * 10 * 18);
+  for (FakeServer& server : world.servers) server.has_time = true;
+  world.run(600ms);
+  for (const FakeHost& host : world.hosts) ASSERT_TRUE(world.span(host));
+}
+
+TEST(Sites, OneDeadSeedCostsAHostThatHasBackedOffNoRound) {
+  Sites world("a");
+  world.loss = 1;
+  world.run(8s);
+  world.loss = 0;
+  world.servers[0].up = false;
+  world.run(3s);
+  for (const FakeHost& host : world.hosts) ASSERT_TRUE(world.span(host));
+}
+
 TEST(Sites, HostsMoveOnWhenTheirSiteLosesItsServers) {
   Sites world("a");
   world.run(1s);

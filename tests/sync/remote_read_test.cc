@@ -438,6 +438,59 @@ TEST_F(Remote, HomeGivesItsScopesWhileAnotherSiteStandsIn) {
   }
 }
 
+// Site a gets no frames. Sites b and c do, and c is in its region.
+class FramelessHome : public Remote {
+ public:
+  FramelessHome() {
+    roster = roster_of({{"a", 2}, {"b", 2}, {"c", 2}});
+    roster->settings.regions = {{"east", {"a", "c"}}};
+    alter = [](Service& service) {
+      for (ScopeTime& told : service.times.all) {
+        if (service.site != id_of("a") || !told.estimate) continue;
+        told.estimate->span = told.estimate->span.padded(20ms);
+        told.estimate->basis -= 1min;
+      }
+    };
+  }
+};
+
+TEST_F(FramelessHome, AFirstReadFindsTheSiteThatHasItsScopesFrames) {
+  for (int n = 0; n < 10; ++n) {
+    for (const char* scope : {"cluster", "east"}) {
+      open("a", {0}, scope);
+      EXPECT_LT(width(), 1ms) << scope;
+    }
+  }
+}
+
+TEST_F(FramelessHome, OnlyOneReadWaitsForSilentContacts) {
+  cut_off = {2, 3, 4, 5};
+  EXPECT_TRUE(read());
+  for (int n = 0; n < 50; ++n) {
+    time += 100ms;
+    EXPECT_TRUE(read());
+    EXPECT_EQ(silences, 0);
+  }
+  cut_off = {};
+  for (int n = 0; n < 20; ++n) {
+    time += 100ms;
+    read();
+  }
+  EXPECT_LT(width(), 1ms);
+}
+
+TEST_F(FramelessHome, AReadWhoseTimeIsUpEndsWithTheWideSpan) {
+  cut_off = {2, 3, 4, 5};
+  std::vector<Outgoing> out;
+  reader.start(++entropy, now(), out);
+  for (size_t n = 0; n < out.size(); ++n) exchange(Outgoing{out[n]}, out);
+  EXPECT_FALSE(reader.result());
+  reader.give_up(now());
+  EXPECT_TRUE(reader.result());
+  EXPECT_TRUE(read());
+  EXPECT_EQ(silences, 0);
+}
+
 TEST_F(Remote, ACopyLagsOneThatHasHeardOfAChange) {
   read();
   const RemoteRead copy = reader;

@@ -40,8 +40,9 @@ void WarmUp::review(const Look& span, const Finder& finder, Schedule& schedule, 
   const bool regular = even && !(queued && half_width > kPromisedHalfWidth);
   const bool met = !queued && hop <= std::max(mark + drift, kShortHop);
   // With a floor, the narrowest site may be the last to answer. A short hop is not worth the wait.
-  const bool choosing =
-      finder.is_choosing() && (hop > kLongestLocalHop || pool.good(finder.ballot()) == 0);
+  // Until the chosen site has answered, the span is another's, and `hop` says nothing of it.
+  const bool choosing = (finder.is_choosing() && hop > kLongestLocalHop) ||
+                        (finder.is_away() && pool.good(finder.ballot()) < pool.needed());
   // The first answers may have come with the news of which servers are the anchors.
   const bool settled =
       (regular || met) && !draining && !choosing && !pool.has_untried_betters(finder.ballot());

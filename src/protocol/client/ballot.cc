@@ -64,6 +64,19 @@ void Edition::hear(const HostReply& reply) {
   }
 }
 
+const Edition& Ballot::edition(SiteId site) const {
+  static constexpr Edition kNone;
+  if (site == site_) return home_;
+  const Edition* other = find_in(others_, site, &Edition::site);
+  return other != nullptr ? *other : kNone;
+}
+
+Edition& Ballot::place_for(SiteId site) {
+  if (site == site_) return home_;
+  Edition* other = find_in(others_, site, &Edition::site);
+  return other != nullptr ? *other : others_.emplace_back();
+}
+
 uint64_t Ballot::ask(VoterId who, LocalTime now, uint64_t random) {
   if (Voter* voter = find_in(voters_, who, &Voter::who)) *voter = {who, random | 1, now, true};
   return random | 1;
@@ -89,7 +102,7 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   Receipt receipt{.verdict = trust_.admit(reply, asked ? asked->server : 0, received),
                   .stray = stray && reply.own_scopes};
   home_.hear(reply);
-  away_.hear(reply);
+  for (Edition& other : others_) other.hear(reply);
   // The directory comes first, since it may change the server, the scope or the floor.
   const Staying staying = choose();
   if (const auto& directory = reply.directory) {
@@ -117,16 +130,13 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   std::erase_if(votes_, [&](const Vote& vote) { return vote.who == voter->who; });
   receipt.who = voter->who;
   receipt.usable = receipt.verdict == Verdict::used && trust_.ready();
-  const Edition& its = edition(voter->who.site);
-  if (its.sources_needed() == 1 ? !trust_.canvassed() : its.floor() > 0ns && !trust_.vouched())
-    receipt.doubts_roster = std::exchange(receipt.usable, false);
   if (receipt.usable) cast(*voter, reply, received, receipt);
   return receipt;
 }
 
 void Ballot::adopt(const HostReply& reply, const Directory& directory,
                    const std::vector<ServerId>& staying) {
-  Edition& own = directory.site == site_ ? home_ : away_;
+  Edition& own = place_for(directory.site);
   const Edition old = std::exchange(own, Edition::of(reply, directory));
   const bool same_roster = old.roster_version == own.roster_version;
   if (same_roster) {
@@ -154,6 +164,10 @@ void Ballot::adopt(const HostReply& reply, const Directory& directory,
 
 void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received,
                   Receipt& receipt) {
+  if (!trust_.admits_credit(edition(voter.who.site).credit(), !reading_)) {
+    receipt.doubts_roster = std::exchange(receipt.usable, false);
+    return;
+  }
   const Rates& rates = trust_.rates();
   if (!reading_ && received < voter.sent) return;
   // A wait in the server's queue can hide from Trust that the packets beat the floor. Only that
@@ -207,9 +221,9 @@ void Ballot::dismiss(const auto& goes) {
   std::erase_if(votes_, [&](const Vote& vote) { return goes(vote.who); });
 }
 
-void Ballot::leave_away() {
-  dismiss([this](VoterId who) { return who.site != site_; });
-  away_ = {};
+void Ballot::leave(SiteId site) {
+  if (std::erase_if(others_, [site](const Edition& other) { return other.site == site; }) > 0)
+    dismiss([site](VoterId who) { return who.site == site; });
 }
 
 void Ballot::discard_votes() {

@@ -45,12 +45,6 @@ class Agreed {
   PerScope<std::optional<Trail>> trails_;
 };
 
-// What an operator has declared of a site, and a host can't check.
-struct Declarations {
-  Duration floor{};
-  bool unmasked = false;
-};
-
 // The directory that a host has of one site.
 struct Edition {
   SiteId site = 0;  // 0: it has none
@@ -107,8 +101,7 @@ class Ballot {
 
   Trust& trust() { return trust_; }
   const Trust& trust() const { return trust_; }
-  const Edition& home() const { return home_; }
-  const Edition& away() const { return away_; }  // of the one other site
+  const Edition& edition(SiteId site) const;
   // The last that was taken, for what it says of the cluster. It lists no servers.
   const Directory& directory() const { return directory_; }
   const PerScope<ScopeId>& scopes() const { return scopes_; }
@@ -128,7 +121,8 @@ class Ballot {
   // An agent's votes end with their round. Requests stay open, so a slow reply counts in the next.
   void close_round(SiteId site);
   void void_late_requests();
-  void leave_away();
+  // Forgets another site than the host's own.
+  void leave(SiteId site);
   // The counter has jumped, or may have: nothing that was measured on it counts.
   void discard_all();
 
@@ -175,7 +169,7 @@ class Ballot {
     bool asked = false;  // in this round, and in the present remote read
   };
 
-  const Edition& edition(SiteId site) const { return site == site_ ? home_ : away_; }
+  Edition& place_for(SiteId site);
   void adopt(const HostReply& reply, const Directory& directory,
              const std::vector<ServerId>& staying);
   void dismiss(const auto& goes);
@@ -186,7 +180,7 @@ class Ballot {
   SiteId site_;
   Trust trust_;
   Edition home_;
-  Edition away_;
+  std::vector<Edition> others_;
   Directory directory_;
   PerScope<ScopeId> scopes_{{kClusterScope}};
   std::vector<Voter> voters_;

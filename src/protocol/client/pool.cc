@@ -46,6 +46,12 @@ void note_trip(Source& source, Duration before) {
 
 }  // namespace
 
+Supply supply_of(const HostReply& reply, Scope scope, ScopeId id) {
+  if (!reply.gives(scope) || reply.times[scope].id != id) return Supply::none;
+  return reply.steered(reply.own_scopes ? scope : Scope::cluster) ? Supply::steered
+                                                                  : Supply::frameless;
+}
+
 // The half-width to expect of one that works.
 Duration Pool::cost(const Source& source) const {
   return source.own_width + source.usual_trip / 2 -
@@ -154,8 +160,11 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   source.pace_us = reply.pace_us;
   source.mark_ns = reply.aim_ns;
   source.verdict = verdict;
-  source.steered = gave_time && reply.steered();
-  source.needs_hosts = !source.steered || reply.wants_handback;
+  for (const Scope scope : kScopes)
+    source.supply[scope] =
+        gave_time ? supply_of(reply, scope, ballot.scopes()[scope]) : Supply::none;
+  const bool steered = source.supply.cluster() == Supply::steered;
+  source.needs_hosts = !steered || reply.wants_handback;
   source.misses = gave_time ? 0 : std::min(source.misses + 1, 99);
   if (!gave_time || rebooted) source.samples.reset();
   const bool favourite = &source < sources_.data() + kMostFavourites;
@@ -173,7 +182,7 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   basis_ = reply.times.cluster().answer.basis;
   const WidthParts parts = reply.times[source.lead].parts.unpacked();
   // A takeover widens all servers alike, and must not make those that weren't asked look better.
-  passing_ = source.steered ? parts.frame_age + parts.takeover : 0ns;
+  passing_ = steered ? parts.frame_age + parts.takeover : 0ns;
   source.own_width = std::max(parts.total() - passing_, 0ns);
   source.pin_width = source.own_width - parts.hop - parts.poll_age;
   if (favourite || path_.last() == 0ns) path_.add(source.round_trip);
@@ -320,6 +329,10 @@ bool Pool::close_round(Duration own, Duration limit, LocalTime now, const Ballot
   return true;
 }
 
+void Pool::lose_patience() {
+  if (!steered()) poor_rounds_ = std::max(poor_rounds_, kPoorRoundsToFail);
+}
+
 // Visits the best that have given time, as many as a span needs, or fewer. Returns how many.
 size_t Pool::visit_best(auto visit) const {
   size_t count = 0;
@@ -331,9 +344,10 @@ size_t Pool::visit_best(auto visit) const {
   return count;
 }
 
-bool Pool::steered() const {
-  bool all = true;
-  return visit_best([&](const Source& source) { all &= source.steered; }) == needed() && all;
+Supply Pool::supply(Scope scope) const {
+  Supply worst = Supply::steered;
+  const auto lower = [&](const Source& source) { worst = std::min(worst, source.supply[scope]); };
+  return visit_best(lower) == needed() ? worst : Supply::none;
 }
 
 Duration Pool::half_width() const {

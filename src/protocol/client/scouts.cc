@@ -12,8 +12,6 @@ namespace {
 constexpr int kIfBetter = 3;
 constexpr int kIfDown = 8;
 constexpr int kIfWorse = 64;
-// No round trip on Earth is longer.
-constexpr Duration kFarthestReply = 600ms;
 
 bool is_among(const Contact& contact, std::span<const Source> sources) {
   return std::ranges::any_of(
@@ -48,8 +46,7 @@ void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
     }
     if (next == nullptr) return;
     // A request that may still be on its way is repeated, so that quick rounds don't outrun it.
-    next->repeated = next->nonce != 0 && std::chrono::abs(now - next->asked) <= kFarthestReply &&
-                     (next->state == Contact::State::unanswered || next->first != 0);
+    next->repeated = next->awaited() && std::chrono::abs(now - next->asked) <= kFarthestReply;
     if (!next->repeated) {
       next->nonce = random() | 1;
       next->asked = now;
@@ -77,9 +74,19 @@ void Scouts::review(std::span<const Source> in_use, Duration width, size_t most,
   ask(most, due, now, random, out);
 }
 
-void Scouts::favour_first() {
-  if (!contacts_.empty()) contacts_.front().offer = 0ns;
+// A directory names the region's contacts first, but doesn't say how many they are. Nor does an
+// answer without the region's time show that its server is outside it.
+void Scouts::seek_region(std::span<const Source> in_use, LocalTime now, Random& random,
+                         std::vector<Inquiry>& out) {
+  const auto outsider = std::ranges::find(contacts_, std::optional{false}, &Contact::in_region);
+  const auto due = [&](const Contact& contact) {
+    return (contact.in_region.value_or(false) || &contact <= std::to_address(outsider)) &&
+           contact.rested >= kIfBetter && !is_among(contact, in_use);
+  };
+  ask(1, due, now, random, out);
 }
+
+bool Scouts::awaits_replies() const { return std::ranges::any_of(contacts_, &Contact::awaited); }
 
 void Scouts::retry_silent() {
   for (Contact& contact : contacts_) {

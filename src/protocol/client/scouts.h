@@ -15,6 +15,9 @@ inline bool clearly_narrower(Duration width, Duration than) {
   return width + kWidthNoise < than - than / 8;
 }
 
+// No round trip on Earth is longer.
+inline constexpr Duration kFarthestReply = 600ms;
+
 struct Contact {
   Address address;
   uint64_t nonce = 0;  // of the last request, and of those for a second answer from its site
@@ -24,9 +27,11 @@ struct Contact {
   ServerId first = 0;                 // who gave that, while a second is awaited
   uint8_t rested = UINT8_MAX;         // rounds since it was asked
   uint8_t patience = 0;               // rounds until it is asked again, while a site is in use
+  std::optional<bool> in_region;      // whether it gave the host's, when it last gave time
   bool repeated = false;              // its request, so the answer may look slower than it was
   enum class State : uint8_t { unanswered, timeless, answered } state = State::unanswered;
 
+  bool awaited() const { return nonce != 0 && (state == State::unanswered || first != 0); }
   bool answered_plainly() const { return state == State::answered && !repeated; }
 };
 
@@ -40,12 +45,15 @@ class Scouts {
   // offered better has it soon, and the others ever more rarely.
   void review(std::span<const Source> in_use, Duration width, size_t most, LocalTime now,
               Random& random, std::vector<Inquiry>& out);
-  // The first contact is in the host's region if any is, so it is presumed to offer better.
-  void favour_first();
+  // One that may be in the host's region, and is not among the servers `in_use`.
+  void seek_region(std::span<const Source> in_use, LocalTime now, Random& random,
+                   std::vector<Inquiry>& out);
   // Those whose offer is unknown or in doubt are asked afresh, and at once.
   void retry_silent();
   // Whether a site other than that of the servers `in_use` may yet offer better.
   bool awaits_offers(std::span<const Source> in_use) const;
+  // Whether a request is unanswered.
+  bool awaits_replies() const;
 
   Contact* find(uint64_t nonce);
 

@@ -21,6 +21,13 @@ enum class Regard : uint8_t {
   failed,
 };
 
+// How well a server, or a site, gives one of the host's scopes.
+enum class Supply : uint8_t {
+  none,
+  frameless,  // its time only widens
+  steered,
+};
+
 // What a host has noted of one server. Its state is its `verdict`. Ballot reads none of this.
 struct Source {
   ListedServer server;
@@ -43,8 +50,9 @@ struct Source {
   uint8_t place = 0;                 // in the directory, whose order is this host's own
   uint8_t misses = 0;                // requests in a row that gave no time
   Verdict verdict = Verdict::unasked;
-  bool steered = false;         // its last answer derived from a recent frame
+  PerScope<Supply> supply;      // by its last reply
   bool needs_hosts = false;     // it gets no frames or lacks a change, and hosts may know better
+  bool unlisted = false;        // its last reply called for its directory
   bool stray = false;           // as in its last receipt
   Scope lead = Scope::cluster;  // the scope that its widths are of
   uint8_t scopes = 0;           // in how many it was readable, where each has its own steerer

@@ -69,6 +69,11 @@ HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) co
   return rest;
 }
 
+bool Trust::needs_directory_of(const HostReply& reply) const {
+  return is_stray(reply) && reply.own_scopes && memory_.own_scopes && !reply.directory &&
+         std::ranges::count(layouts_, reply.roster_version, &Layout::roster_version) == 0;
+}
+
 void Trust::note_layout(const HostReply& reply) {
   auto known = std::ranges::find(layouts_, reply.roster_version, &Layout::roster_version);
   if (known == layouts_.end()) {
@@ -204,6 +209,12 @@ void Trust::canvass(std::span<const Address> servers) {
   vouchers_.clear();
   tries_ = 0;
   ready_ = false;
+}
+
+bool Trust::admits_credit(const Declarations& credit, bool listens) {
+  if (credit.unmasked ? !canvassed_ : credit.floor > 0ns && !vouched()) return false;
+  canvassed_ |= listens && vouched_;
+  return true;
 }
 
 // Any majority has a server that holds the first change which the reader has missed.

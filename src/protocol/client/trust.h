@@ -8,11 +8,10 @@
 // 3. the seeds outside the roster have had their say, since a stray's roster omits the servers that
 //    would expose it;
 // 4. it is not narrowed by a floor that the host's own round trips have disproved; and
-// 5. if it rests on a floor, or is to be believed alone, the roster is vouched for, since its
-// server
-//    may have missed the withdrawal. For a floor, any server with a steerer can vouch. But no
-//    server can for its being believed alone, as it knows of its steerer only by the clock that is
-//    in doubt. Otherwise all known servers are asked.
+// 5. if it rests on a floor, or is to be believed alone, the roster is vouched for: its server may
+//    have missed the withdrawal. For a floor, any server with a steerer can vouch. But none can for
+//    its being believed alone, as it knows of its steerer only by the clock that is in doubt.
+//    Otherwise all known servers are asked.
 //
 // Where scopes have their own steerers, the first two rules go by scope. A stray that a directory
 // lists still gives its region's and its site's time, if its own roster gives that scope the same
@@ -55,6 +54,12 @@ struct HostMemory {
   void fields(auto& visit) { visit(heard, saved_changes, era, era_changes, disproved); }
 };
 
+// What an operator has declared of a site, and a host can't check.
+struct Declarations {
+  Duration floor{};
+  bool unmasked = false;
+};
+
 // A request for a directory.
 struct Inquiry {
   Address to;
@@ -92,9 +97,11 @@ class Trust {
   // Holds time back until they have all been asked again.
   void ask_seeds_again();
 
+  // Whether this is from a stray whose scopes' time might count, if its roster were known.
+  bool needs_directory_of(const HostReply& reply) const;
+
   // Rule 5: a server that has a steerer has replied, or all have been asked.
   bool vouched() const { return vouched_ || canvassed_; }
-  bool canvassed() const { return canvassed_; }
   // For a reader that has not been listening.
   void doubt_roster() { vouched_ = canvassed_ = false; }
   // Holds time back until these have had their say, or most of them have answered with a steerer.
@@ -159,6 +166,8 @@ class Trust {
                  LocalTime heard);
   // A directory gives this floor. If it has been lowered, it gets a trial of its own.
   void on_floor(const ListedFloor& listed);
+  // Rule 5. A reader that `listens` from now on will hear of any withdrawal, and asks no more.
+  bool admits_credit(const Declarations& credit, bool listens);
   void count_voucher(ServerId server);
   void check_ready();
   void remember_floors();

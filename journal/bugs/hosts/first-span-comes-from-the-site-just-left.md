@@ -1,0 +1,9 @@
+# A first span came from the site that the host had just left
+
+Found in the swarm, by the model that sorted its failures: 8 of 40. A host with no servers of its own published a first span of 15 ms, where its network allows 1.
+
+**Cause.** It moved to a better site while the span was held back. Its hop was then worked out against a site that had yet to answer, and came to nothing.
+
+**Rule.** The hold doesn't end early until the chosen site has given time. That costs a round trip, within the hold's usual limit.
+
+**Test.** `first-span-comes-from-the-site-just-left`.
