@@ -15,6 +15,7 @@
 #include <utils/pg_lsn.h>
 
 #include "in_place.h"
+#include "marks.h"
 
 typedef struct {
   int64 files;
@@ -46,12 +47,20 @@ static Instance read_instance(void) {
 }
 
 bool is_copy(void) {
-  static bool is_adopted; /* a session's files stay the same, and each commit asks */
-  is_adopted = is_adopted || read_instance().files == own_files();
+  /* Each commit asks. A session's files stay the same, but the update may disown them. */
+  static bool is_adopted;
+  static Oid adopted_in;
+  const Oid table = find_table(kInstance, NoLock);
+  if (is_adopted && adopted_in == table) return false;
+  is_adopted = read_instance().files == own_files() && !is_unused_since_base_backup();
+  adopted_in = table;
   return !is_adopted;
 }
 
-void adopt_files(void) { set_field(kInstance, offsetof(Instance, files), own_files()); }
+void adopt_files(void) {
+  set_field(kInstance, offsetof(Instance, files), own_files());
+  note_use_of_files();
+}
 
 /* Once after each checkpoint is enough, since a base backup begins with one. */
 void note_use_of_files(void) {
@@ -62,16 +71,23 @@ void note_use_of_files(void) {
   noted = checkpoint;
 }
 
-bool is_unused_since_base_backup(void) {
+/* What follows `key` in the label of the base backup that this server began as, or else "". */
+static const char* read_label(const char* key) {
   FILE* label = AllocateFile(BACKUP_LABEL_OLD, "r");
-  if (!label) return false;
-  char start[MAXFNAMELEN] = "";
-  /* NOLINTNEXTLINE(clang-analyzer-security.insecureAPI.DeprecatedOrUnsafeBufferHandling) */
-  const bool is_read = fscanf(label, "START WAL LOCATION: %17s", start) == 1;
+  if (!label) return "";
+  char line[MAXPGPATH];
+  const char* found = NULL;
+  while (!found && fgets(line, sizeof line, label)) found = strstr(line, key);
   FreeFile(label);
-  bool is_bad = false;
-  const int64 start_lsn = (int64)pg_lsn_in_internal(start, &is_bad);
-  return !is_read || is_bad || read_instance().used_after < start_lsn;
+  return found ? pnstrdup(found + strlen(key), strcspn(found + strlen(key), " \n")) : "";
+}
+
+bool is_unused_since_base_backup(void) {
+  const XLogRecPtr start = pg_lsn_in_internal(read_label("START WAL LOCATION: "), &(bool){false});
+  /* A label that lies ahead was left by the folder's earlier contents. */
+  if (start == InvalidXLogRecPtr || start > GetRedoRecPtr()) return false;
+  return (OidIsValid(find_table(kInstance, NoLock)) ? read_instance().used_after
+                                                    : marks_written_at()) < (int64)start;
 }
 
 static const char* const kWasDropped = "spanclock_was_dropped";
@@ -92,5 +108,13 @@ void note_snapshot(int64 at_ns) {
     raise_field(kInstance, offsetof(Instance, highest_snapshot_ns), at_ns);
 }
 
+/* For the update. It gives 0 if the server is a base backup that was never promoted, since the last
+ * use may then have been the original's, in WAL that came with the backup. */
 PG_FUNCTION_INFO_V1(sql_own_files);
-Datum sql_own_files(PG_FUNCTION_ARGS) { PG_RETURN_INT64(own_files()); }
+Datum sql_own_files(PG_FUNCTION_ARGS) {
+  const bool is_unpromoted =
+      strtoul(read_label("START TIMELINE: "), NULL, 10) == GetWALInsertionTimeLine();
+  const bool may_be_copy =
+      is_unused_since_base_backup() || (is_unpromoted && peek_marks().closed_ns > 0);
+  PG_RETURN_INT64(may_be_copy ? 0 : own_files());
+}

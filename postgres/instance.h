@@ -5,7 +5,8 @@
 #include <postgres.h>
 
 /* Whether the database was last used in other files: it was copied from a template, or its server's
- * folder was. The original may have gone on since. A copy of the whole disk doesn't show. */
+ * folder was. The original may have gone on since. A copy of the whole disk doesn't show.
+ * Before version 4, only a base backup does. */
 bool is_copy(void);
 void adopt_files(void);
 

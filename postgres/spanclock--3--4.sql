@@ -60,15 +60,20 @@ BEGIN
   PERFORM set_config('lock_timeout', (extract(epoch FROM allowed) * 1000)::int::text, true);
 END $$;
 
--- One row, which instance.c describes and overwrites in place.
-CREATE TABLE spanclock.instance (
-  files bigint NOT NULL, highest_snapshot_ns bigint NOT NULL, used_after bigint NOT NULL);
+-- One row, which instance.c describes and overwrites in place. The files are judged before the
+-- table exists.
 CREATE FUNCTION spanclock.own_files() RETURNS bigint
 LANGUAGE c AS 'MODULE_PATHNAME', 'sql_own_files';
-INSERT INTO spanclock.instance
-  SELECT spanclock.own_files(), closed_ns, pg_current_wal_insert_lsn() - '0/0'::pg_lsn
-  FROM spanclock.marks
-  ORDER BY ctid LIMIT 1;  -- a subscriber may have its publisher's marks too
+DO $$
+DECLARE
+  own bigint := spanclock.own_files();
+BEGIN
+  CREATE TABLE spanclock.instance (
+    files bigint NOT NULL, highest_snapshot_ns bigint NOT NULL, used_after bigint NOT NULL);
+  INSERT INTO spanclock.instance
+    SELECT own, closed_ns, CASE own WHEN 0 THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END
+    FROM spanclock.marks ORDER BY ctid LIMIT 1;  -- a subscriber may have its publisher's marks too
+END $$;
 DROP FUNCTION spanclock.own_files;
 
 -- What the dump held from which this database was restored: see manifest.h.

@@ -34,7 +34,8 @@ bool has_new_body(Oid function) {
   const List* now = function_rows(function, SnapshotSelf);
   for (size_t i = 0; old && now && i < lengthof(kBody); ++i)
     if (differ_in(kBody[i], linitial(old), linitial(now))) return true;
-  return false;
+  return old && now &&
+         ROW_AT(Form_pg_proc, old, 0)->proisstrict != ROW_AT(Form_pg_proc, now, 0)->proisstrict;
 }
 
 List* columns_generated_by(Oid function) {

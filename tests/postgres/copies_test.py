@@ -93,7 +93,8 @@ class Copies(LedgerCase):
 
     def test_a_generated_column_keeps_its_functions(self) -> None:
         self.db.execute(FEES.format("RETURN $1 * rate()"))
-        self.assertRaises(errors.IntegrityConstraintViolation, self.db.execute, NEW_RATE)
+        for change in NEW_RATE, "ALTER FUNCTION fee_of STRICT":
+            self.assertRaises(errors.IntegrityConstraintViolation, self.db.execute, change)
         self.db.execute("ALTER FUNCTION rate COST 5; ALTER FUNCTION fee_of RENAME TO fee")
         self.assert_whole(self.restore(self.dump()))
 

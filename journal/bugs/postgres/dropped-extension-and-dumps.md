@@ -9,4 +9,4 @@ and a role that makes one of that name spoils no backup.
 
 **Cost.** The database's owner can drop the schema, as it can the database.
 
-**Tests.** The case `dropped_extension_breaks_owners_restore`, and `test_a_dump_remembers_that_the_extension_was_dropped` in `copies_test.py`.
+**Tests.** The cases `dropped_extension_breaks_owners_restore` and `dump_forgets_dropped_extension`, and `test_a_dump_remembers_that_the_extension_was_dropped` in `copies_test.py`.

@@ -4,7 +4,7 @@ Found by the tester of ledgers, a model. One time gave (1000, 10), and (1000, 20
 
 **Cause.** A dump leaves such values out, and their function had been replaced.
 
-**Fix.** Replacing it is refused while the ledger has rows. PostgreSQL doesn't know what a function with a quoted body calls, so the manifest also has
+**Fix.** Replacing it, or changing whether it is `STRICT`, is refused while the ledger has rows. PostgreSQL doesn't know what a function with a quoted body calls, so the manifest also has
 a checksum of generated columns, and a restore that differs refuses the past. It [now covers whole rows](restore-passes-for-whole.md). Refusing all such
 columns would have stopped existing dumps from restoring.
 

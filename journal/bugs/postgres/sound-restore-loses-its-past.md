@@ -10,6 +10,8 @@ Found by the tester of the extension's version 4, a model. All five came with [t
 | `--enable-row-security` | A checksum that was withheld counted as 0. | It covers the rows that the policies show. |
 | `-T` leaves out a ledger that is locked | The dump failed unless it could count every ledger. | One that the dump hasn't locked is marked as not counted. A restore that has it after all refuses the past. |
 
+Going by names also hid missing rows, as the tester of clients and connectors, a model, showed with `renamed_ledger_hides_missing_rows`: a ledger that had been moved passed for one that was left out.
+
 **Rejected.** Trusting a restore whose manifest or checksum is missing would bring back the wrong snapshots. A checksum of all rows would tell a role about those that it may not see.
 Running every ledger's policies would run owners' code that a dump of named tables never runs, so only the tables that the dump has locked are queried.
 
