@@ -17,7 +17,7 @@ date anyway. The loss needs it to be absent, and then nobody knows the later pos
 
 ## A second look, for 0.6.0
 
-These are arguments only. None of the cautious branches was built, and nobody else has yet tried to refute them.
+These are arguments only. None of the cautious branches was built.
 
 | loss | the run that looks the same | the cautious branch, and its cost |
 | --- | --- | --- |
@@ -27,6 +27,18 @@ These are arguments only. None of the cautious branches was built, and nobody el
 | K9: a restored memory votes twice. | The server was paused. | Take each pause for a reboot. But a restored counter shows no pause either, so only the hypervisor can tell. |
 | K10: originals go on before a host tells them of the copies' change. | No copy ran, and the old hosts are cut off. | Wait for an old host, [which was tried](bugs/eras/originals-go-on-unheard-by-hosts.md). A longer fixed wait only moves the limit, and breaks the 3 s after a restart. |
 
-K5 is different: **it has evidence in reach.** In `all-disks-go-back-past-level-4`, hosts show that the disks lack a change, and `recover` gives that up. The steerer could
-then assume that the change was the step to level 4, and take the scope offset as unknown, as it does on the files from `init`. Each such `recover` would leave every
-site's scope 125 ms wide, for about 40 minutes. If hosts told whether they had seen level 4, only true cases would pay. Neither was tried, for want of time.
+K5 had evidence in reach, and [is fixed](bugs/scopes/all-disks-go-back-past-level-4.md).
+
+## Trying to refute them
+
+A model that wrote none of these arguments looked for evidence on hosts, on disks and on the operator's machine. It refuted none. The cases are in tests/cases/assumptions, but for the first and last.
+
+| loss | what was looked for | case |
+| --- | --- | --- |
+| K1 | The second operator's notes show that a `recover` has removed most members since. They show the same after a true one. A refusal would only ask for the same word again. In the case it was false, since the removed servers start again on their disks. | `change_reaches_unnoted_stray` |
+| K3 | Any host that kept its page stops the servers already. `admin.toml.latest` knows of the change, but no command runs before they go on. A file on each host would close the case with hosts that return, and leave it with new ones; that was not built. | `only_disk_with_a_change_is_silent` |
+| K6, K7 | Nobody inside the cut ever got a packet about the change, and the restore has erased the servers' own knowledge. The hosts' frames are newer than the disks', but they are after any reboot. The change could wait until every host has heard of it or is too wide, but the strays could then still begin an era for those hosts. | `former-voters-are-restored-in-a-cut`, `strays-among-hosts-that-missed-the-change` |
+| K9 | Both voters have restarted in the case, and know it. To demand all servers then would end the cluster whenever two processes restart beside a dead third. A true snapshot shows no restart at all. | `restored_memory_votes_twice` |
+| K10 | Copies write nothing that the originals read. The operator's notes know, but again no command runs first. | `originals_go_on_without_their_copies_change` |
+| K11 | It is a limit of size, and no lack of evidence: a register could name more branches. Any limit has such a case. | none: it takes a thousand recoveries |
+| K41 | An agent of 0.4.0 sends nothing for a whole poll, and the disks are from before it. Only listening for two minutes before every word would hear it. | `recover_overlooks_slow_agent_of_0_4_0` |

@@ -2,10 +2,12 @@
 stamps never go back (B1).
 Trigger: all servers reboot just after the poll of a host with poll_ms = 15000 in its own
 agent.toml, and the operator gives that word at once. The control leaves that key out."""
+import os
 import sys
 import time
+from pathlib import Path
 
-from world import World, disorder, until, verdict
+from world import BIN, World, disorder, until, verdict
 
 S = ["s1", "s2", "s3"]
 with World() as w:
@@ -17,11 +19,14 @@ with World() as w:
     config = w.dir / "prod/hosts/east/agent.toml"
     if sys.argv[1:] != ["control"]:
         config.write_text(config.read_text() + "poll_ms = 15000\n")
+    if "old-agent" in sys.argv:
+        w.bin = Path(os.environ["LAST_RELEASE"], "build/bin")
     w.host("h1", "east")
+    w.bin = BIN
     until(lambda: w.now("h1"), 15, "the host doesn't read")
     time.sleep(4)
     w.power_off(*S)
-    for name in S if sys.argv[1:] == ["old-disks"] else []:
+    for name in S if "old-disks" in sys.argv else []:
         w.state(name).write_bytes(early[name])
     w.start(*S)
     w.host("h2", "east")
