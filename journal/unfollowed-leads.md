@@ -132,7 +132,7 @@ Not followed (from reading, unless figures are given):
 - home_probes() goes by the cluster's poll, not the agent's own poll_ms. One run, own poll 1500: 3 of 8 hosts took 3.8-4.2 s to get their site's scope back after a cut; 1.4 s at most with the cluster's poll at 1500.
 - Two floors disproved and the agent restarted: correcting both no longer helps (10.5 ms against 1.06). Documented at bc4123c.
 - frame_ms 10000 with wall steps every 4 s: up to 7.3 ms, as at 7270f26.
-- `recover` exits 0 while wait_for_walls blocks the era (it does print the wait). wait_for_walls() is the steerer's alone: check followers' /status.json and /readyz.
+- wait_for_walls() is the steerer's alone: check followers' /status.json and /readyz.
 - --trust-wall-clocks now begins at the furthest wall clock, so one fast clock puts stamps up to an hour ahead (against the stated condition).
 - misses_vote() in a dispute: one host, wrong only in the site's scope, may make both servers start afresh.
 - Not run: the lean, more than eight sites, former_ seeds, disproved floors in remote reads.
@@ -257,7 +257,6 @@ By reading, unless a line says otherwise.
 - After a short stay of the copies, originals may stay as wide as their notes.
 - `Trust::era_` never falls, so a host that once saw a stray's higher era rejects the cluster until it reboots, unless the cluster has a later change.
 - `Handbacks::count` leaves later votes out of the basis, though they can set the own site's median. Any error is tiny.
-- Replayed pins of an ended era may be taken by a server that has the next era's frame but no span yet.
 - A steerer whose counter runs 100 times too fast, with its majority nearby, may never wait long enough for a far site's reports.
 - Not run: the reader's quick paths under steps of a real wall clock, XDP and IPv6.
 

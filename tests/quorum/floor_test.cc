@@ -38,6 +38,13 @@ class Floors : public testing::Test, public World {
     }
     run(5s);
   }
+  // From an operator whose clock is right.
+  Outcome vouch(Word word) {
+    const Index asked = steerer().value();
+    const auto offer = std::get<RecoveryOffer>(call(*this, asked, {AskRecover{}}));
+    const Duration wall = kFirstDate + now().time_since_epoch();
+    return std::get<Outcome>(call(*this, asked, {AskRecover{offer.ticket, word, 0ns, wall}}));
+  }
   Quorum& leader() { return quorum(steerer().value()); }
   Duration lead() { return leader().any_wall_bound().value() - leader().furthest_wall(); }
 
@@ -93,20 +100,83 @@ TEST_F(Floors, OneNewerDiskRaisesAllOthersAndIsNotOutvoted) {
   EXPECT_EQ(leader().floor().saved_horizon, kToday + 50s);
 }
 
+TEST_F(Floors, OneSlowWallClockGivesNoLead) {
+  for (Index slow = 0; slow < size(); ++slow) {
+    Disks disks(3, disk_at(kToday - 1s, 0s));
+    disks[slow] = disk_at(kToday, 24h);
+    start_on(disks);
+    EXPECT_EQ(lead() / 1s, 0);
+    EXPECT_EQ(leader().lead_of_most().value_or(1h) / 1s, 0);
+    for (Index n = 0; n < size(); ++n) power_off(n);
+  }
+}
+
+TEST_F(Floors, NoWordIsKeptWhileAFarWallClockBlocksTheEra) {
+  (*this)[0].wall_error = 3h;
+  start_on(Disks(3, disk_at(kToday, 0s)));
+  power_off(2);
+  run(5s);
+  EXPECT_THAT(vouch(Word::hosts_gone).text, testing::HasSubstr("over an hour ahead"));
+  EXPECT_EQ(leader().word(), Word::none);
+  start(2);
+  run(5s);
+  EXPECT_THAT(vouch(Word::hosts_gone), kDone);
+}
+
+TEST_F(Floors, AHostsClockOutlivesItsSilence) {
+  start_on(Disks(3, disk_at(kToday, 0s)));
+  leader().hear_host({}, {.wall = kFirstDate + 9h});
+  run(20s);
+  EXPECT_GT(leader().other_clocks().usual, ClusterTime{kFirstDate + 9h + 19s});
+}
+
+ClusterTime at(Duration ahead) { return ClusterTime{kFirstDate + ahead}; }
+
+OtherClocks hear(ClockSample& sample, uint32_t host, Duration ahead) {
+  sample.hear_host(Address::v4(0x0a000000 + host, 1), host, kFirstDate + ahead);
+  return sample.clocks();
+}
+
+void pass(const ClockSample& from, ClockSample& to) {
+  to.merge(decode<ClockSample>(encode(from)).value());
+}
+
 TEST(OtherClocks, OneHostHasOneSayAndThreeAgree) {
-  constexpr LocalTime kNow{1s};
   ClockSample sample;
-  const auto hear = [&](int host, Duration ahead) {
-    sample.hear_host(Address::parse(fmt::format("10.0.0.{}:1", host)).value(), host,
-                     kFirstDate + ahead, kNow);
-    return sample.at(kNow, {});
-  };
-  const auto at = [](Duration ahead) { return ClusterTime{kFirstDate + ahead}; };
-  for (int n = 0; n < 3; ++n) EXPECT_EQ(hear(1, 9h), (OtherClocks{at(9h), {}}));
-  EXPECT_EQ(hear(2, 1s), (OtherClocks{at(9h), {}}));
-  EXPECT_EQ(hear(3, 2s), (OtherClocks{at(2s), at(1s)}));
-  sample.hear_operator(kFirstDate + 5s, kNow);
-  EXPECT_EQ(sample.at(kNow + 4s, kNow), (OtherClocks{at(9s), {}}));
+  for (int n = 0; n < 3; ++n) EXPECT_EQ(hear(sample, 1, 9h), (OtherClocks{at(9h), {}}));
+  EXPECT_EQ(hear(sample, 2, 1s), (OtherClocks{at(9h), {}}));
+  EXPECT_EQ(hear(sample, 3, 2s), (OtherClocks{at(2s), at(1s)}));
+  sample.hear_operator(kFirstDate + 5s);
+  sample.run_on(4s);
+  sample.hear_operator(kFirstDate + 5s);
+  EXPECT_EQ(sample.clocks(), (OtherClocks{at(9s), at(5s)}));
+}
+
+TEST(OtherClocks, HostsCountOnceWhoeverHeardThem) {
+  ClockSample few;
+  ClockSample many;
+  hear(few, 1, 9h);
+  for (uint32_t host = 2; host < 100; ++host) hear(many, host, 0s);
+  pass(few, many);
+  pass(many, few);
+  EXPECT_EQ(few.clocks(), (OtherClocks{at(0s), at(0s)}));
+  EXPECT_EQ(encode(few), encode(many));
+}
+
+TEST(OtherClocks, AMendedClockReplacesEveryCopyOfItsOldReading) {
+  ClockSample first;
+  ClockSample second;
+  hear(first, 1, 9h);
+  first.hear_operator(kFirstDate + 9h);
+  pass(first, second);
+  hear(second, 1, 0s);
+  second.hear_operator(kFirstDate);
+  pass(first, second);
+  const ClockSample late = second;
+  second.run_on(1min);
+  pass(second, first);
+  pass(late, first);
+  EXPECT_EQ(first.clocks().usual, at(1min));
 }
 
 }  // namespace

@@ -42,6 +42,18 @@ TEST(Order, IsNotProlongedByManyShortPauses) {
   EXPECT_FALSE(world.obeys());
 }
 
+TEST(Order, IsProlongedByLaterRequestsButNotByLateCopies) {
+  Story world({.members = 3});
+  const uint64_t ticket = offer_of(world, world.leader()).ticket;
+  const auto arrives = [&](Duration left_at) {
+    world.run(2s);
+    return std::get<Outcome>(
+        call(world, world.leader(), {AskRecover{.ticket = ticket, .ticket_age = left_at}}));
+  };
+  for (const Duration left_at : {2s, 4s, 6s, 6s}) EXPECT_THAT(arrives(left_at), kDone);
+  EXPECT_THAT(arrives(6s), kStale);
+}
+
 TEST(Order, ThatIsStillRepeatedGivesNoWordInTheNextOutage) {
   Story world({.members = 3});
   const AskRecover order{offer_of(world, world.leader()).ticket, Word::hosts_gone};

@@ -28,7 +28,7 @@ struct Scene {
     set_wall(off + waited);
   }
   void set_wall(Duration after_cut) {
-    stall.carried = stall.wall = stall.hosts.clocks.usual = kCut + after_cut;
+    stall.carried = stall.wall = stall.clocks.usual = kCut + after_cut;
   }
   void vouch(Word word, Duration ago = 2s) {
     stall.word = word;
@@ -84,11 +84,21 @@ Twist host_shows(Duration after_cut) {
 Twist anchor_shows(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.basis = kCut + after_cut; };
 }
-void no_other_clock(Scene& scene) { scene.stall.hosts.clocks = {}; }
+void no_other_clock(Scene& scene) { scene.stall.clocks = {}; }
 void lead_unrecorded(Scene& scene) { scene.stall.floor = {scene.last.era, kCut, kCut + 50s}; }
 void lead_carried_a_minute_short(Scene& scene) {
   scene.stall.floor = {scene.last.era, kCut, kCut + 50s, 500ms, 200s};
   scene.stall.carried = scene.stall.wall + 140s;
+}
+void frame_alone_leads_by_a_day(Scene& scene) {
+  scene.stall.floor = {scene.last.era, kCut, kCut + 50s, 500ms, 24h};
+  scene.stall.lead = 0ns;
+}
+Twist other_date_leads_by(Duration lead) {
+  return [=](Scene& scene) { scene.stall.other_date = scene.stall.wall + lead; };
+}
+Twist operator_at(Duration after_cut) {
+  return [=](Scene& scene) { scene.stall.clocks.usual = kCut + after_cut; };
 }
 Twist other_disk_until(Duration after_cut) {
   return [=](Scene& scene) {
@@ -96,10 +106,10 @@ Twist other_disk_until(Duration after_cut) {
   };
 }
 Twist one_clock_at(Duration after_cut) {
-  return [=](Scene& scene) { scene.stall.hosts.clocks = {kCut + after_cut}; };
+  return [=](Scene& scene) { scene.stall.clocks = {kCut + after_cut}; };
 }
 Twist hosts_clocks_at(Duration after_cut) {
-  return [=](Scene& scene) { scene.stall.hosts.clocks = {kCut + after_cut, kCut + after_cut}; };
+  return [=](Scene& scene) { scene.stall.clocks = {kCut + after_cut, kCut + after_cut}; };
 }
 Twist vouched(Word word, Duration ago) {
   return [=](Scene& scene) { scene.vouch(word, ago); };
@@ -188,14 +198,24 @@ TEST(Decide, FollowsTheTable) {
      waits(9s + gain(1h + 5s))},
     {"that is waited out, and leaves no lead", 1h, 20s,
      {one_clock_at(1h + 30s), vouched(Word::hosts_gone, 12s)}, begins_at(1h + 20s)},
-    {"one far clock only doubles the wait", 1h, 0s, {one_clock_at(9h)}, waits(2 * kWait + gain(1h))},
-    {"unless an operator is there to settle it", 1h, 0s, {one_clock_at(9h), no_host},
+    {"so is the clock of one host in two", 1h, 0s, {one_clock_at(9h)}, waits(kWait + 8h + gain(1h))},
+    {"also on a word", 1h, 0s, {one_clock_at(9h), no_host},
      waits(8h - 1s + gain(1h))},
     {"a slow clock has carried the lead", 1h, 0s, {lead_carried_a_minute_short, no_host},
      waits(59s + gain(1h + 140s - 750ms))},
     {"three hosts are waited for", 1h, 0s, {hosts_clocks_at(9h)}, waits(kWait + 8h + gain(1h))},
     {"they date an era whose servers can't", 1h, kWait + 50s, {walls_in_1970, hosts_clocks_at(9h)},
      begins_at(9h)},
+    {"fewer are waited for even then", 1h, 0s, {walls_in_1970, one_clock_at(9h), no_host},
+     waits(kWait + 9h - kBound)},
+    {"and so is an operator who is ahead of three", 1h, 0s,
+     {walls_in_1970, hosts_clocks_at(8h), operator_at(9h)}, waits(kWait + 1h)},
+    {"another reckoning of the date is waited for", 1h, 5s, {other_date_leads_by(1min), trust},
+     waits(59s - 750ms + gain(1h + 5s))},
+    {"and leaves no lead either", 1h, 70s,
+     {other_date_leads_by(1min), vouched(Word::hosts_gone_walls_right, 65s)}, begins_at(1h + 70s)},
+    {"most servers outvote a frame's lead", 1h, 5s, {frame_alone_leads_by_a_day, no_host},
+     begins_at(1h + 5s)},
   };
   // clang-format on
   for (const Case& row : table) EXPECT_EQ(text_of(row.scene().step()), row.step) << row.name;
@@ -219,6 +239,8 @@ TEST(Decide, NamesTheWeakestWordThatHelps) {
   EXPECT_THAT(remedy(1h, {level_two}), HasSubstr("no backup"));
   EXPECT_THAT(remedy(10s, {walls_in_1970, no_host}), Not(HasSubstr("`spanclock")));
   EXPECT_THAT(remedy(10s, {disks_from_init}), alone);
+  EXPECT_THAT(remedy(10s, {[](Scene& scene) { scene.stall.cause = Outage::Cause::unfounded; }}),
+              alone);
   EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.drifted = true; }}),
               HasSubstr("`spanclock recover --down-for DURATION`"));
   EXPECT_THAT(remedy(10s, {walls_in_1970}), AllOf(alone, HasSubstr("still waits")));

@@ -39,6 +39,13 @@ class ByWord : public testing::Test {
   std::vector<ProbeReply> replies;
 };
 
+TEST_F(ByWord, IsRefusedIfAnEarlierProcessHeldAFrameFromWithinIt) {
+  for (const History& history : histories(kKnown)) {
+    EXPECT_TRUE(horizon_by_word(history, replies, roster, kNow - kKnown + 1s, kKnown));
+    EXPECT_FALSE(horizon_by_word(history, replies, roster, kNow - kKnown + 5s, kKnown));
+  }
+}
+
 // In 40 s, cluster time may have run 10 ms less.
 TEST_F(ByWord, CreditRunsFromTheLaterOfItsStartAndTheLastFrame) {
   for (const History& history : histories(kKnown)) {

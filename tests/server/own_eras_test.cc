@@ -78,6 +78,15 @@ TEST_F(ErasOfScopes, ANewEraEndsOnlyItsOwnScopesSpan) {
   }
 }
 
+TEST_F(ErasOfScopes, ALatePinGivesNoSpanOnceTheNextErasFrameHasCome) {
+  for (const Scope scope : {Scope::cluster, Scope::site}) {
+    pin(keepers[0], scope, 5);
+    keepers[0].set_frame(key(scope), {.era = era(6)});
+    pin(keepers[0], scope, 5);
+    EXPECT_FALSE(keepers[0].served(scope));
+  }
+}
+
 TEST_F(ErasOfScopes, BelowTheirLevelAllScopesShareOne) {
   set_level(kOwnScopesLevel - 1);
   pin(keepers[0], Scope::site, 5);

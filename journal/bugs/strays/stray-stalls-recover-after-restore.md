@@ -14,7 +14,7 @@ By then the operator's word covers the silent members of the later roster, and t
 
 **Cost.** One more look. Until the recovery, `status` still shows the later roster.
 
-**Open: no time.** If the lost change removed a member that is silent, `recover` is refused, since
-the word doesn't cover that one; stopping the stray lets it go on. The case `stray_hides_silent_member_from_recover` shows that, and is expected to fail.
+**A second form,** K68. If the lost change removed a member that is silent, `recover` asked for a name that it then didn't know. It now also looks at the members' own roster
+before it says who is vouched to be down. The case is `stray_hides_silent_member_from_recover`.
 
 **Tests.** The case `stray_stalls_recover_after_restore`, and `OperationTest.RecoveryGoesOnWithoutARemovedServers*`.

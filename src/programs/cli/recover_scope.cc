@@ -90,7 +90,7 @@ void recover_scope(const RecoverOptions& options) {
   Session session(options);
   const ClusterView view = session.achieve(Look{});
   const OwnScope scope = scope_in(view, options);
-  const ScopeWord word = word_for(scope, word_of(options), options.down_for);
+  ScopeWord word = word_for(scope, word_of(options), options.down_for);
   const bool vouches =
       word.word != Word::none || word.down_for || word.voters_unchanged || word.old_voters_down;
   if (scope.steerer == nullptr || !vouches) {
@@ -104,6 +104,7 @@ void recover_scope(const RecoverOptions& options) {
   explain(view, scope, word);
   if (!options.yes) confirm();
   session.restart_timeout();
+  word.wall = std::chrono::system_clock::now().time_since_epoch();
   session.achieve(word);
   const auto until = std::chrono::steady_clock::now() + kOutcomeTakes;
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {

@@ -74,6 +74,7 @@ void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
   last_leader_.transferee = heartbeat.transferee;
   last_leader_.outage = heartbeat.outage.cause;
   context_->seconds_to_era = heartbeat.outage.seconds_left;
+  context_->furthest_wall = heartbeat.furthest_wall;
   if (heartbeat.receipts) context_->receipts = *heartbeat.receipts;
   note_hearing(heartbeat);
   if (now < last_leader_.majority_due) support(heartbeat);
@@ -159,7 +160,6 @@ void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
                  store.head().position, store.saved().position, store.state().heard, kFeatureLevel,
                  stall, context_->stalled() ? context_->wall : 0ns,
                  stall && stall->watch.readers_disagree, !context_->proven,
-                 stall ? stall->watch.clocks : OtherClocks{},
                  stall ? store.head().floor : EraFloor{}}));
 }
 

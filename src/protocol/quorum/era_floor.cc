@@ -8,6 +8,7 @@ EraFloor EraFloor::of(ByteView payload, const WallEstimate& holders) {
   const Frame frame = frame_in(payload).value_or(Frame{});
   if (frame.era.id == 0) return {};
   EraFloor floor{frame.era, frame.horizon, frame.saved_horizon, frame.hold, frame.lead};
+  floor.lead_is_of_most = frame.lead && !frame.lead_disputed;
   if (!floor.lead && holders.era == frame.era) floor.lead = holders.lead();
   return floor;
 }
@@ -15,7 +16,10 @@ EraFloor EraFloor::of(ByteView payload, const WallEstimate& holders) {
 bool EraFloor::raise(const EraFloor& other) {
   const EraFloor before = *this;
   if (other.era.id > era.id) era = other.era;
-  if (other.lead && (!lead || other.horizon > horizon)) lead = other.lead;
+  if (other.lead && (!lead || other.horizon > horizon)) {
+    lead = other.lead;
+    lead_is_of_most = other.lead_is_of_most;
+  }
   horizon = std::max(horizon, other.horizon);
   saved_horizon = std::max(saved_horizon, other.saved_horizon);
   hold = std::max(hold, other.hold);

@@ -20,6 +20,7 @@ struct EraFloor {
   ClusterTime saved_horizon;
   Duration hold{};
   std::optional<Duration> lead;  // as in Frame. Absent: nobody knows
+  bool lead_is_of_most = false;  // anchors. Otherwise one slow wall clock may have given it
 
   // The frames of earlier releases have no lead, so that comes from the server that held one.
   static EraFloor of(ByteView payload, const WallEstimate& holders);
@@ -30,7 +31,7 @@ struct EraFloor {
   std::optional<ClusterTime> carried(Duration wall) const;
 
   bool operator==(const EraFloor&) const = default;
-  void fields(auto& visit) { visit(era, horizon, saved_horizon, hold, lead); }
+  void fields(auto& visit) { visit(era, horizon, saved_horizon, hold, lead, lead_is_of_most); }
   bool valid() const;
 };
 

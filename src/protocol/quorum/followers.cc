@@ -48,10 +48,7 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
   follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
   if (ack.beat >= follower.beat && follower.held == sequence_in(epoch_, ack.held)) {
     follower.stall = ack.stall;
-    if (follower.stall) {
-      follower.stall->watch.readers_disagree = ack.readers_disagree;
-      follower.stall->watch.clocks = ack.clocks;
-    }
+    if (follower.stall) follower.stall->watch.readers_disagree = ack.readers_disagree;
     follower.wall = ack.wall;
   }
 
@@ -298,6 +295,14 @@ std::optional<ClusterTime> Followers::any_wall_bound() const {
   for (const size_t seat : context_->membership().succession())
     bound = std::max(bound, stall_at(seat).value_or(StallReport{}).wall_bound);
   return bound ? bound : context_->store.head().floor.carried(usual_wall());
+}
+
+std::optional<Duration> Followers::lead_of_most() const {
+  if (!own_bound_of_most()) return std::nullopt;
+  return Duration(context_->membership().reached([&](size_t seat) {
+    const auto bound = stall_at(seat).value_or(StallReport{}).wall_bound;
+    return bound ? std::max(bound->time_since_epoch() - wall_at(seat), 0ns).count() : 0;
+  }));
 }
 
 Duration Followers::usual_wall() const {

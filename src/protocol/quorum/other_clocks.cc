@@ -2,45 +2,79 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
+#include <utility>
+
+#include "common/base/random.h"
+#include "common/base/vectors.h"
 
 namespace sc {
 namespace {
 
-ClusterTime later_by(Duration age, Duration wall) {
-  const bool dated = wall != 0ns && WallEstimate::dated(wall) && WallEstimate::dated(wall + age);
-  return ClusterTime{dated ? wall + age : 0ns};
+bool is_a_date(Duration wall) { return wall != 0ns && WallEstimate::dated(wall); }
+
+uint32_t digest_of_ip(const Address& address) {
+  uint64_t digest = 0;
+  for (const uint8_t byte : address.ip) digest = Random(digest + byte)();
+  return static_cast<uint32_t>(digest);
 }
 
 }  // namespace
 
-void OtherClocks::add(const OtherClocks& other, Duration age) {
-  usual = std::max(usual, later_by(age, other.usual.time_since_epoch()));
-  agreed = std::max(agreed, later_by(age, other.agreed.time_since_epoch()));
+bool ClockSample::Reading::is_of_host(const Reading& other) const {
+  return address == other.address || (machine != 0 && machine == other.machine);
 }
 
-void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall, LocalTime now) {
-  if (wall == 0ns) return;
-  std::erase_if(hosts_, [&](const Reading& old) {
-    return old.from.ip == from.ip || (machine != 0 && old.machine == machine);
-  });
-  if (hosts_.size() == kMostHosts) hosts_.erase(hosts_.begin());
-  hosts_.push_back({wall, now, from, machine});
+// A copy of a reading stands still on the network, and in a pause.
+bool ClockSample::Reading::supersedes(const Reading& other) const {
+  return std::tie(hearings, wall) > std::tie(other.hearings, other.wall);
 }
 
-void ClockSample::hear_operator(Duration wall, LocalTime now) {
-  if (wall != operators_.wall) operators_ = {wall, now};
+void ClockSample::add_host(const Reading& host) {
+  const auto same = [&](const Reading& old) { return old.is_of_host(host); };
+  const auto known = std::ranges::find_if(hosts_, same);
+  if (known != hosts_.end() && !host.supersedes(*known)) return;
+  std::erase_if(hosts_, same);
+  hosts_.insert(std::ranges::upper_bound(hosts_, host.address, {}, &Reading::address), host);
+  if (hosts_.size() > kMostHosts) hosts_.pop_back();
 }
 
-OtherClocks ClockSample::at(LocalTime now, LocalTime since) const {
-  std::vector<ClusterTime> walls;
-  for (const Reading& host : hosts_) {
-    if (host.heard > since) walls.push_back(later_by(now - host.heard, host.wall));
+void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall) {
+  if (!is_a_date(wall)) return;
+  Reading host{digest_of_ip(from), machine != 0 ? static_cast<uint32_t>(Random(machine)()) : 0, 1,
+               wall};
+  for (const Reading& old : hosts_) {
+    if (old.is_of_host(host)) host.hearings = std::max(host.hearings, old.hearings + 1);
   }
+  add_host(host);
+}
+
+void ClockSample::hear_operator(Duration wall) {
+  if (is_a_date(wall) && std::exchange(operator_said_, wall) != wall)
+    operators_ = {.hearings = operators_.hearings + 1, .wall = wall};
+}
+
+void ClockSample::merge(const ClockSample& other) {
+  for (const Reading& host : other.hosts_) add_host(host);
+  if (other.operators_.supersedes(operators_)) operators_ = other.operators_;
+}
+
+void ClockSample::run_on(Duration elapsed) {
+  const auto run = [&](Reading& reading) {
+    if (is_a_date(reading.wall) && is_a_date(reading.wall + elapsed)) reading.wall += elapsed;
+  };
+  std::ranges::for_each(hosts_, run);
+  run(operators_);
+}
+
+OtherClocks ClockSample::clocks() const {
+  std::vector<Duration> walls = mapped(hosts_, &Reading::wall);
   std::ranges::sort(walls, std::greater{});
-  OtherClocks clocks{later_by(now - operators_.heard, operators_.wall)};
-  if (!walls.empty()) clocks.usual = std::max(clocks.usual, walls[(walls.size() - 1) / 2]);
+  OtherClocks clocks{ClusterTime{operators_.wall}};
+  if (!walls.empty())
+    clocks.usual = std::max(clocks.usual, ClusterTime{walls[(walls.size() - 1) / 2]});
   if (walls.size() >= kEnoughHosts)
-    clocks.agreed = walls[std::max(walls.size() / 2, kEnoughHosts - 1)];
+    clocks.agreed = ClusterTime{walls[std::max(walls.size() / 2, kEnoughHosts - 1)]};
   return clocks;
 }
 

@@ -3,7 +3,6 @@
 // Wall clocks that are not the servers'. Restored disks leave the date as the only bound on earlier
 // stamps, so the servers' own clocks are tested against these before an era begins.
 
-#include <optional>
 #include <vector>
 
 #include "common/wire/address.h"
@@ -19,39 +18,49 @@ struct OtherClocks {
   ClusterTime usual;   // the later of the operator's, and what half of the hosts have reached
   ClusterTime agreed;  // what most of the hosts have reached, and at least kEnoughHosts
 
-  // `other` was taken `age` ago.
-  void add(const OtherClocks& other, Duration age);
-
   bool operator==(const OtherClocks&) const = default;
-  void fields(auto& visit) { visit(usual, agreed); }
-  bool valid() const {
-    return WallEstimate::dated(usual.time_since_epoch()) &&
-           WallEstimate::dated(agreed.time_since_epoch());
-  }
 };
 
-// What one server has heard of them.
+// All that the servers have heard of them in one outage. A reading runs on until the same clock is
+// heard again, so silence takes nothing back. Servers pass the sample around, and all come to hold
+// the same one, whoever heard what.
 class ClockSample {
  public:
   static constexpr size_t kMostHosts = 31;
 
   // `machine` may be 0. A `wall` of 0 tells nothing.
-  void hear_host(const Address& from, uint64_t machine, Duration wall, LocalTime now);
+  void hear_host(const Address& from, uint64_t machine, Duration wall);
   // A command repeats the reading that it began with.
-  void hear_operator(Duration wall, LocalTime now);
-  // By the hosts that were heard since then.
-  OtherClocks at(LocalTime now, LocalTime since) const;
+  void hear_operator(Duration wall);
+  void merge(const ClockSample& other);
+  void run_on(Duration elapsed);
+
+  bool empty() const { return hosts_.empty() && operators_.hearings == 0; }
+  uint32_t operators_hearings() const { return operators_.hearings; }
+  OtherClocks clocks() const;
+
+  void fields(auto& visit) { visit(hosts_, operators_); }
+  bool valid() const { return hosts_.size() <= kMostHosts; }
 
  private:
   struct Reading {
+    // Digests. The sample keeps the lowest addresses, which is the same draw on every server.
+    uint32_t address = 0;
+    uint32_t machine = 0;
+    uint32_t hearings = 0;  // of this clock, by any server
     Duration wall{};
-    LocalTime heard;
-    Address from;
-    uint64_t machine = 0;
+
+    bool is_of_host(const Reading& other) const;
+    bool supersedes(const Reading& other) const;
+    void fields(auto& visit) { visit(address, machine, hearings, wall); }
+    bool valid() const { return WallEstimate::dated(wall); }
   };
 
-  std::vector<Reading> hosts_;  // the latest last
+  void add_host(const Reading& host);
+
+  std::vector<Reading> hosts_;  // by address
   Reading operators_;
+  Duration operator_said_{};  // to this server
 };
 
 }  // namespace sc

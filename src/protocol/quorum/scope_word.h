@@ -17,9 +17,10 @@ struct ScopeWord {
   std::optional<Duration> down_for;  // rule 11
   bool voters_unchanged = false;     // since the steerer's generation: rule 5
   bool old_voters_down = false;      // those that don't answer the steerer: rule 6
+  Duration wall{};                   // as in AskRecover
 
   void fields(auto& visit) {
-    visit(key, ticket, word, down_for, voters_unchanged, old_voters_down, later());
+    visit(key, ticket, word, down_for, voters_unchanged, old_voters_down, later(wall));
   }
   bool valid() const {
     return word <= kLastWord && down_for.value_or(0ns) >= 0ns &&

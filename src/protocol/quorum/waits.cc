@@ -68,9 +68,16 @@ Wait without_steerer(const Turnout& turnout, const Context& context) {
             context.listens_until - context.now};
   }
   if (turnout.silent.empty()) return {"the servers are electing a steerer", "wait"};
-  const std::string remedy = fmt::format(
-      "start or reconnect {}; if they are down and will stay so, {}",
-      list(turnout.silent, membership), way_on_without(turnout.silent, *context.store.roster()));
+  const bool timeless = context.watcher && context.watcher->has_witness() &&
+                        turnout.watch.listened && turnout.watch.readers.empty() &&
+                        !turnout.watch.keeps_time && !context.own_time.wall_estimate &&
+                        turnout.seated == 0;
+  const std::string remedy =
+      fmt::format("start or reconnect {}; if they are down and will stay so, {}",
+                  list(turnout.silent, membership),
+                  timeless ? "run `spanclock recover`, which vouches for that. Nobody in reach has "
+                             "the time, so then see `spanclock status`"
+                           : way_on_without(turnout.silent, *context.store.roster()));
   if (turnout.answering < majority_of(members)) {
     return {fmt::format("only {} of {} servers answer, and a majority is {}", turnout.answering,
                         members, majority_of(members)),

@@ -47,7 +47,8 @@ struct HostClaim {
   Duration searching{};           // it may yet find frames elsewhere, and will say so within this
   bool reads_in_a_scope = false;  // narrower than the cluster's, where spans stay readable longer
   std::optional<HostBounds> bounds;
-  Duration wall{};  // as in HostRequest
+  Duration wall{};  // these two as in HostRequest
+  bool own_scopes = false;
 };
 
 // The middle of a host's span, aged to the present.
@@ -75,7 +76,6 @@ struct Watch {
   Epoch epoch = 0;
   // A server has heard just two readers, which can't both be right. Only an `Ack` carries this.
   bool readers_disagree = false;
-  OtherClocks clocks;  // the same holds for these
 
   // `other` was taken `age` ago, and its readers' times have run on since.
   void add(const Watch& other, Duration age);
@@ -105,7 +105,8 @@ class Watcher {
   void hear(const HostClaim& claim, LocalTime now);
   // What the hosts showed before a pause says nothing of the present.
   void listen_again(LocalTime now) { listens_until_ = std::max(listens_until_, now + window_); }
-  void hear_operator(Duration wall, LocalTime now) { clocks_.hear_operator(wall, now); }
+  // Whether a host has come that would have shown any frames from elsewhere.
+  bool has_witness() const { return has_witness_; }
   Watch watch(LocalTime now) const;
 
  private:
@@ -122,7 +123,7 @@ class Watcher {
   Duration window_;  // in which every host in reach is heard
   LocalTime listens_until_;
   std::vector<Reader> readers_;  // the latest, at different addresses
-  ClockSample clocks_;
+  bool has_witness_ = false;
   Address fed_;
   LocalTime fed_until_ = LocalTime::min();
   uint64_t era_ = 0;

@@ -57,7 +57,8 @@ class Outlook {
     const ClusterTime steered = std::max(floor.saved_horizon, newest_);
     if (steered != ClusterTime{}) bound_ = beyond_reads(era_, steered);
     if (floor.horizon != ClusterTime{}) gain_ = gain_over(date_ - floor.horizon, era_);
-    heed(stall.hosts.clocks, std::max(floor.lead.value_or(0ns), 0ns));
+    if (stall.other_date) doubt_ = std::max(*stall.other_date - carried_excess(era_) - date_, 0ns);
+    heed(stall.clocks, std::max(stall.lead.value_or(floor.lead.value_or(0ns)), 0ns));
   }
 
   ClusterTime date() const { return date_; }
@@ -67,7 +68,7 @@ class Outlook {
   // bound. A wall clock that is behind never does, so the counters end it as well.
   Duration left_unattended() const {
     const Duration left = wait_after(era_, hold_) + lead_ - stall_->waited;
-    return std::max(left + gain_ + behind_, std::min(bound_ - date_, left + ahead_));
+    return std::max(left + gain_ + doubt_ + behind_, std::min(bound_ - date_, left + ahead_));
   }
 
   // `vouched` after the word that no host survived. That says nothing of the servers' wall clocks,
@@ -76,7 +77,9 @@ class Outlook {
     if (!borne_out()) return Duration::max();
     return std::max(left_on_trust(vouched) + lead_ + behind_, bound_ - date_);
   }
-  Duration left_on_trust(Duration vouched) const { return left_without_backups(vouched) + gain_; }
+  Duration left_on_trust(Duration vouched) const {
+    return left_without_backups(vouched) + gain_ + doubt_;
+  }
   Duration left_without_backups(Duration vouched) const { return settling(era_) - vouched; }
 
   // The command that gives the word brings a clock of its own.
@@ -97,34 +100,28 @@ class Outlook {
   }
 
  private:
-  bool borne_out() const {
-    return stall_->hosts.clocks.usual >= stall_->wall - 2 * kFurthestWallLead;
-  }
+  bool borne_out() const { return stall_->clocks.usual >= stall_->wall - 2 * kFurthestWallLead; }
 
   // Servers' wall clocks that are behind the others pass the last read so much later. Waiting for
-  // that leaves no lead if the others are the wrong ones, and with no operator at hand, too few of
-  // those can only double the wait. But a date that is below a known frame has surely gone back,
-  // and is of no use.
+  // that leaves no lead if the others are the wrong ones. But a date that is below a known frame
+  // has surely gone back, so hosts that outvote a wrong one may stand in for it.
   void heed(const OtherClocks& others, Duration lead) {
-    if (date_ >= newest_) {
-      const Duration most = wait_after(era_, hold_) + std::max(others.agreed - date_, 0ns);
-      // A lead is carried by the clocks of the servers that recorded it, which may be the slow
-      // ones.
-      behind_ = std::max(
-          {others.usual - stall_->wall, others.usual + lead - carried_excess(era_) - date_, 0ns});
-      if (!stall_->vouched) behind_ = std::min(behind_, most);
-    } else if (others.agreed != ClusterTime{}) {
+    if (date_ < newest_ && others.agreed != ClusterTime{})
       bound_ = std::max(bound_, others.agreed + lead);
-    }
+    // A lead is carried by the clocks of the servers that recorded it, which may be the slow ones.
+    const Duration lag =
+        std::max(others.usual - stall_->wall, others.usual + lead - carried_excess(era_) - date_);
+    behind_ = std::max(std::min(lag, others.usual + lead - bound_) - doubt_, 0ns);
   }
 
   const Stall* stall_;
   Era era_;
   Duration hold_{};
   Duration ahead_{};
-  // How far the date may be below the last read, for each of three reasons.
+  // How far the date may be below the last read, for each of four reasons.
   Duration lead_{};
   Duration gain_{};
+  Duration doubt_{};
   Duration behind_{};
   ClusterTime newest_;  // the horizon of the newest frame that anyone has shown
   ClusterTime date_;

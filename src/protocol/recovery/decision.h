@@ -28,6 +28,7 @@ struct Stall {
   Outage::Cause cause = Outage::Cause::none;
   Duration waited{};  // without a frame
   Watch hosts;
+  OtherClocks clocks;
   std::vector<std::string> silent;  // members
 
   Era era;               // the latest that the frame or an anchor's span is of; id 0: none
@@ -35,10 +36,14 @@ struct Stall {
   bool drifted = false;  // enough of a site's have spans that only the outage has made too wide
   EraFloor floor;        // of all the registers that the servers have held since that frame
 
-  ClusterTime wall;                            // the furthest
-  std::optional<ClusterTime> carried;          // the disks' upper edge, moved on by wall clocks
-  bool most_carry = false;                     // a majority gives that, for `era`
+  ClusterTime wall;                    // the furthest
+  std::optional<ClusterTime> carried;  // the disks' upper edge, moved on by wall clocks
+  std::optional<Duration>
+      lead;                 // of that edge, by most servers' own records. It outvotes the floor's
+  bool most_carry = false;  // a majority gives that, for `era`
   std::optional<std::string> wall_in_dispute;  // a server whose clock `wall` leaves out
+  // The date by a reckoning that not every later steerer could repeat. It is only waited for.
+  std::optional<ClusterTime> other_date;
 
   Word word = Word::none;
   // Since a word ended the old spans, and the last server gave its own up.

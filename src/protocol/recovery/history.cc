@@ -21,10 +21,14 @@ std::optional<ClusterTime> borne_out_latest(const Era& era, const std::vector<Pr
   return strongest_borne_out(std::move(edges), std::less{}, roster);
 }
 
+Duration hold_after(const Frame& last, const Roster& roster) {
+  return std::max(hold_for(last.era, roster.settings), last.hold);
+}
+
 // By the spans alone: no frame made before these replies has a higher horizon.
 ClusterTime reach_of(const Frame& last, const std::vector<ProbeReply>& replies,
                      const Roster& roster) {
-  const Duration hold = std::max(hold_for(last.era, roster.settings), last.hold);
+  const Duration hold = hold_after(last, roster);
   // No span that can be read, in any scope, reaches further. One that does is a liar's or covers a
   // step, and would make the lost pins seem to hold for as long.
   const auto latest = borne_out_latest(last.era, replies, roster);
@@ -94,10 +98,12 @@ History history_of(const Frame& last, const std::vector<ProbeReply>& replies, co
 
 Result<std::optional<ClusterTime>> horizon_by_word(const History& history,
                                                    const std::vector<ProbeReply>& replies,
-                                                   const Roster& roster, Duration down_for) {
+                                                   const Roster& roster, Duration down_for,
+                                                   ClusterTime inherited) {
   const Frame& last = history.frame;
   if (!history.lost_until && !last.gap) return last.horizon;
-  if (!borne_out_latest(last.era, replies, roster)) return std::nullopt;
+  const auto latest = borne_out_latest(last.era, replies, roster);
+  if (!latest) return std::nullopt;
   const SteeringGap gap = history.lost_until ? SteeringGap{.known = last.horizon} : *last.gap;
   const Duration since = last.era.rates().cluster_per_real.least(down_for);
   const ClusterTime horizon = std::max(gap.known, reach_of(last, replies, roster) - since);
@@ -105,6 +111,14 @@ Result<std::optional<ClusterTime>> horizon_by_word(const History& history,
     return fail(
         "a host or server holds a frame from within --down-for that these servers lack, so some "
         "server ran then. Find out when the last one stopped, and give a shorter duration");
+  }
+  // By `reach_of`, no horizon is further ahead of the time than this.
+  const Duration ahead = 2 * hold_after(last, roster) + last.scope_offset + 6 * last.era.refuse;
+  if (inherited != ClusterTime{} && *latest - since < std::min(inherited, gap.known) - ahead) {
+    return fail(
+        "an earlier process of the steerer still ran within --down-for, as its own files show. "
+        "Find "
+        "out when the last one stopped, and give a shorter duration");
   }
   return horizon;
 }

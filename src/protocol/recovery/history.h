@@ -26,10 +26,12 @@ History history_of(const Frame& last, const std::vector<ProbeReply>& replies, co
 
 // A horizon that no frame before the history's gap passed, on an operator's word that nobody else
 // has steered for `down_for`. The replies must be later than the word. Nothing if too few of them
-// have a span to date it, and an error if someone shows a frame that contradicts it.
+// have a span to date it, and an error if someone shows a frame that contradicts it. `inherited` is
+// the horizon of one that an earlier process of a server held.
 Result<std::optional<ClusterTime>> horizon_by_word(const History& history,
                                                    const std::vector<ProbeReply>& replies,
-                                                   const Roster& roster, Duration down_for);
+                                                   const Roster& roster, Duration down_for,
+                                                   ClusterTime inherited = {});
 
 // The half-width that the frame's gap may still account for: the drift over that part which no word
 // has covered, less what has been slewed away since.

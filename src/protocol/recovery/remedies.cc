@@ -53,8 +53,10 @@ std::optional<Wait> wait_in(Outage::Cause cause, Duration so_far, Duration left,
     }
     if (advice.walls_behind > 0ns) {
       remedy += fmt::format(
-          ". The servers' wall clocks are {} s behind the hosts' or the operator's, and the era "
-          "still waits for that unless you vouch for them. First set those right that are wrong",
+          ". The servers' wall clocks are at least {} s behind the hosts' or the operator's, and "
+          "the era "
+          "still waits for that unless you vouch for them. First set those right that are wrong, "
+          "and give your word again if yours was",
           advice.walls_behind / 1s);
     }
     return Wait{why + "; a new era begins once every older span must be past the refusal limit",
@@ -64,7 +66,9 @@ std::optional<Wait> wait_in(Outage::Cause cause, Duration so_far, Duration left,
     case Outage::Cause::unfounded:
       return for_an_era(
           "start the hosts if the cluster has run before, or else run `spanclock found`, which "
-          "vouches that it never has");
+          "vouches that it never has. If it has, and every host has rebooted since, vouch for that "
+          "with "
+          "`spanclock recover --no-host-survived`");
     case Outage::Cause::time_lost:
       return for_an_era(advice.may_go_on ? fmt::format("to go on in the same era, {}", kRunDownFor)
                                          : era_remedy(advice));

@@ -18,8 +18,7 @@ struct ScopeWatch {
   }
 
   void fields(auto& visit) {
-    visit(seen.keeps_time, seen.readers, seen.readers_disagree, seen.era, seen.basis,
-          later(seen.clocks));
+    visit(seen.keeps_time, seen.readers, seen.readers_disagree, seen.era, seen.basis, later());
   }
   bool valid() const { return seen.valid(); }
 };

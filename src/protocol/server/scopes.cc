@@ -102,7 +102,6 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   if (frameless) {
     ScopeWatch watch{seat.watcher ? seat.watcher->watch(now_) : Watch{}};
     watch.seen.keeps_time = seat.keeps_time;
-    watch.seen.clocks = clocks_.at(now_, now_ - kHostsReturnIn);
     claimed->watch = encode(watch);
   }
   if (seat.oldest && seat.oldest->basis <= claim.tied_at) claimed->survivor = seat.oldest->from;
@@ -124,7 +123,6 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
 }
 
 void Scopes::hear_host(ScopeKey key, const HostClaim& claim) {
-  clocks_.hear_host(claim.from, claim.clock, claim.wall, now_);
   const auto seat = seats_.find(key);
   if (seat == seats_.end() || !roster_) return;
   auto& watcher = seat->second.watcher;
@@ -268,6 +266,19 @@ bool Scopes::sure(ScopeKey key) const {
   return seat != seats_.end() && seat->second.voter.sure();
 }
 
+bool Scopes::steered(const Seat& seat) const {
+  if (!seat.framed_at || !roster_) return false;
+  const Settings& settings = roster_->settings;
+  return now_ - *seat.framed_at < 2 * (settings.frame_period + standby_period(settings));
+}
+
+bool Scopes::all_steered() const {
+  return std::ranges::all_of(seats_, [&](const auto& entry) {
+    const Seat& seat = entry.second;
+    return steered(seat) || !has(seat.voter.record().electorate.voters.servers, self_);
+  });
+}
+
 std::vector<ScopeSteering> Scopes::status() const {
   std::vector<ScopeSteering> all;
   for (const auto& [key, seat] : seats_) {
@@ -275,13 +286,12 @@ std::vector<ScopeSteering> Scopes::status() const {
     if (!roster_ || (!seat.steerer && !has(record.electorate.all(), self_))) continue;
     const Settings& settings = roster_->settings;
     const bool held = seat.holder.bid.backed && silence(seat.holder) < settings.takeover_after;
-    const Duration longest = 2 * (settings.frame_period + standby_period(settings));
     all.push_back({.key = key,
                    .generation = record.electorate.generation,
                    .steerer = held ? seat.holder.server : 0,
                    .era = record.floor.era.id,
                    .sure = seat.voter.sure(),
-                   .steered = seat.framed_at && now_ - *seat.framed_at < longest});
+                   .steered = steered(seat)});
     if (seat.steerer) seat.steerer->describe(all.back());
   }
   return all;

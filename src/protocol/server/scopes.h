@@ -33,9 +33,12 @@ class Scopes {
   void on_answer(ServerId from, ScopeKey key, const auto& answer) {
     if (ScopeSteerer* steerer = steerer_of(key)) steerer->on_answer(from, answer, now_);
   }
-  void on_word(const ScopeWord& word) {
-    if (ScopeSteerer* steerer = steerer_of(word.key)) steerer->on_word(word);
+  bool on_word(const ScopeWord& word) {
+    ScopeSteerer* steerer = steerer_of(word.key);
+    return steerer != nullptr && steerer->on_word(word);
   }
+  // Whether frames come in each scope that this server is in.
+  bool all_steered() const;
   // What a host holds in that scope, and whether this server has a readable span there.
   void hear_host(ScopeKey key, const HostClaim& claim);
   void set_keeps_time(ScopeKey key, bool keeps) { seat_of(key).keeps_time = keeps; }
@@ -89,6 +92,7 @@ class Scopes {
 
   Seat& seat_of(ScopeKey key);
   ScopeSteerer* steerer_of(ScopeKey key);
+  bool steered(const Seat& seat) const;
   Duration silence(const Holder& holder) const;
   Duration patience(const Holder& holder) const;
   void follow(const ClusterView& cluster);
@@ -99,7 +103,6 @@ class Scopes {
   bool unreadable_;
   std::map<ScopeKey, Seat> seats_;
   std::shared_ptr<const Roster> roster_;
-  ClockSample clocks_;
   LocalTime now_;
   ClusterTime wall_;
   // When the table was written, and the view's `latest` and `steers`.

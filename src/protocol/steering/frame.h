@@ -130,6 +130,7 @@ struct Frame {
   Duration credit{};
   // Of the cluster's time over the anchors' usual wall clock. Releases up to 0.5.0 don't say.
   std::optional<Duration> lead;
+  bool lead_disputed = false;  // half of the anchors show a smaller one
 
   const Timeline* timeline(Scope scope, ScopeId id) const;
   // Whether this frame made the row's pin.
@@ -142,7 +143,7 @@ struct Frame {
 
   void fields(auto& visit) {
     visit(era, horizon, saved_horizon, not_before, hold, anchors, timelines,
-          later(scope_offset, has_every_scope, gap, lead));
+          later(scope_offset, has_every_scope, gap, lead, lead_disputed));
   }
   bool valid() const {
     return plausible(horizon) && plausible(saved_horizon) && plausible(not_before) && hold >= 0ns &&

@@ -1,0 +1,7 @@
+# A late pin gave a server a span of an ended era
+
+A lead from a tester's reading, known as K15, and shown only by a unit test. A server that had the next era's frame, but no span of it yet, took a replayed pin of the last era.
+
+**Rule.** Pins are held to the newest frame's era, as peers' answers already were.
+
+**Test.** `ErasOfScopes.ALatePinGivesNoSpanOnceTheNextErasFrameHasCome`.

@@ -1,0 +1,7 @@
+# `recover` called the newest backup an old copy
+
+Found by the tester of the operator's tools, a model. Old backups started first, and then the last `state`. `--trust-wall-clocks` was refused.
+
+**Cause.** The offer to recover named the era of the register's frame, and not that of its floor. It now names the later one.
+
+**Test.** `newest_backup_is_called_an_old_copy`.

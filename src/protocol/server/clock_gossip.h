@@ -1,0 +1,30 @@
+#pragma once
+
+// When, and to whom, a server passes on its sample of other clocks.
+
+#include <vector>
+
+#include "common/base/random.h"
+#include "protocol/cluster/roster.h"
+#include "protocol/quorum/other_clocks.h"
+
+namespace sc {
+
+class ClockGossip {
+ public:
+  ClockGossip(Member self, uint64_t seed) : self_(std::move(self)), random_(seed) {}
+
+  void on_frames(LocalTime now) { framed_ = now; }
+  // The cluster's steerer, and a few of the members and of its own site's, which may be cut off.
+  std::vector<ServerId> due(const ClockSample& sample, const Roster& roster, ServerId steerer,
+                            LocalTime now);
+
+ private:
+  Member self_;
+  Random random_;
+  LocalTime framed_;
+  LocalTime next_;
+  uint32_t operators_hearings_ = 0;
+};
+
+}  // namespace sc
