@@ -347,6 +347,14 @@ TEST_F(HandingBack, EightWrongHostsThatAskFirstDoNotOutvoteNine) {
   EXPECT_TRUE(truth_wins());
 }
 
+TEST_F(HandingBack, ASampleThatIsSplitIsTakenLarger) {
+  add_hosts(40, 50ms);
+  add_hosts(20);
+  EXPECT_FALSE(take());
+  add_hosts(140);
+  EXPECT_TRUE(truth_wins());
+}
+
 TEST_F(HandingBack, TheFirstHostDoesNotWinWhileOthersHaveYetToEcho) {
   add_hosts(1, 500ms);
   for (const uint32_t ip : {1, 2, 3}) {

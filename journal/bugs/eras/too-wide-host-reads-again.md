@@ -10,3 +10,5 @@ read. Readers can't write to the page, and the kernel keeps no count of steps. A
 
 A running agent puts the step into the page's span, where no step back undoes it. So the runbook and `recover` now count a host
 as rebooted only if its agent runs.
+
+Another model tried the servers' side: they have heard that host lately, and have not seen it reboot, so `recover` could refuse. But a host that is switched off looks the same, and that is what the word is for.

@@ -10,3 +10,6 @@ No share of the site ends that. If all of its hosts but a silent one are frozen,
 here 20 ms, and for minutes.
 
 **Test.** `tests/cases/handbacks/nearly_all_near_hosts_set_the_time.py`, which is expected to fail.
+
+Another model looked for evidence that this overlooks, and found none. [A challenge](../windows/jumped-host-hides-in-a-stepped-servers-span.md) rests on a server's counter from before, which a reboot loses.
+Without that it would have to go to both sides, so any two wild hosts would widen a whole site, and void its stamps.

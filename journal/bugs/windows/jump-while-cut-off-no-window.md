@@ -15,3 +15,6 @@ right, and would displace a true window, since only the latest is kept. Going by
 The manual now says that a jump needs to exceed the drift since the last sync.
 
 Test, expected to fail: `jump_while_cut_off_no_window`.
+
+Another model tried to refute this once hosts kept a list, so that a window displaces none. The two runs still look alike, also to other hosts and to wall clocks, which jumped too.
+The list alone could doubt each silence, with no alarm. But `order --doubtful` would then prove nothing within any takeover or cut, on any host.
