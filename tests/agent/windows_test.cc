@@ -231,15 +231,21 @@ TEST(Windows, ARestartHidesNoSpanThatWasGivenUp) {
   EXPECT_TRUE(flags(host, wrong));
 }
 
+// Returns a span from in between.
+Span cut_off_and_jump_there_and_back(Site& site, Duration by) {
+  site.loss = 1;
+  site.hosts[0].offset += by;
+  site.run(2s);
+  const Span wrong = site.span(site.hosts[0]).value();
+  site.hosts[0].offset -= by;
+  return wrong;
+}
+
 TEST(Windows, AJumpBackHidesNoJumpForwardBeforeIt) {
   for (const Duration cut : {0s, 2s, 3s, 4s}) {
     Site site(3, 1);
     FakeHost& host = site.hosts[0];
-    site.loss = 1;
-    host.offset += 3s;
-    site.run(2s);
-    const Span wrong = site.span(host).value();
-    host.offset -= 3s;
+    const Span wrong = cut_off_and_jump_there_and_back(site, 3s);
     site.run(cut);
     site.loss = 0;
     site.run(10s);
@@ -251,11 +257,7 @@ TEST(Windows, AJumpBackHidesNoJumpForwardBeforeIt) {
 TEST(Windows, NotEvenIfTheAgentRestartsBeforeItSyncs) {
   Site site(3, 1);
   FakeHost& host = site.hosts[0];
-  site.loss = 1;
-  host.offset += 30s;
-  site.run(2s);
-  const Span wrong = site.span(host).value();
-  host.offset -= 30s;
+  const Span wrong = cut_off_and_jump_there_and_back(site, 30s);
   site.wake(host);
   site.run(10ms);
   const Bytes notes = encode(AgentNotes{.report = host.agent.report()});
