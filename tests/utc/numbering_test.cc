@@ -95,6 +95,15 @@ TEST_F(FirstPulse, ItsNumberLastsUntilSlewsAndDriftMayHaveReachedAnotherSecond) 
   }
 }
 
+TEST_F(FirstPulse, SoDoesTheWordOfAnNtpSourceThatHasFallenSilent) {
+  sources.push_back(ntp(0ns));
+  is_numbered();
+  after_a_poll();
+  ASSERT_TRUE(after_a_poll());
+  while (is_numbered() && adjusted < 1s) adjusted += 760us;
+  EXPECT_LT(adjusted, kNearlyHalfASecond);
+}
+
 TEST_F(FirstPulse, NoListOfReferenceClocksNumbersIt) {
   for (int poll = 0; poll < 5; ++poll) EXPECT_FALSE(after_a_poll());
   for (const Duration ahead : {-900ms, 0ms}) {

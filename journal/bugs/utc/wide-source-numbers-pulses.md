@@ -9,9 +9,11 @@ Its fixer, a model, found a third (K39): an NTP source with an error of 0.15 s v
 **Rule: a witness counts for what it rules out.** All of it must lie within 0.4 s of chronyd's time, and so must the server's own samples. Old samples give way only to a witness that excludes them.
 A witness widens with each move of chronyd's time, and with drift. An NTP source that is wider than the cluster's UTC has no say.
 
+Our first try aged only the verdict, and the slew still passed: a silent NTP source gave its last word anew at each reply.
+
 **Cost.** A reference that starts while the cluster's UTC is wrong waits until that is wider than its NTP source. A start of chronyd vouches for under an hour, which is too short for a lone `refclock` with a `poll` above 9.
 
-**Tests.** The case `wide_ntp_source_numbers_fast_pulses`, `FirstPulse.NorOneThatHoldsIt*`, `FirstPulse.TheNarrowerOf*` and `Measurements.OldSamplesGiveWayOnlyToASourceThatRulesThemOut`.
+**Tests.** The case `wide_ntp_source_numbers_fast_pulses`, `FirstPulse.*` and `Measurements.OldSamplesGiveWayOnlyToASourceThatRulesThemOut`.
 
 ## Open: pulses whose period is within the best witness's error
 

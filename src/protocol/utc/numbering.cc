@@ -22,6 +22,7 @@ void Numbering::on_source(const SourceReply& source) {
     one.changes = 0;
   } else if (one.last.newest != source.newest) {
     one.changes = std::min(one.changes + 1, kChangesNeeded);
+    one.taken_after = std::exchange(one.showed_at, wandered_);
   }
   one.last = source;
 }
@@ -35,17 +36,21 @@ void Numbering::follow(const Tracking& tracking, const WallReading& clock,
   const Duration taken_off = tracking.updated != updated_ ? tracking.taken_off : 0ns;
   if (!raw_ || abs(raw - *raw_) > kLongestLull || abs(ahead - ahead_ + taken_off) > kNotableMove)
     *this = {};
-  if (raw_ && within_ <= kNearlyHalfASecond)
-    within_ += abs(ahead - ahead_) + abs(raw - *raw_) * oscillator_ppm / 1'000'000;
+  if (raw_) {
+    const Duration further =
+        std::min<Duration>(abs(ahead - ahead_), 1s) + abs(raw - *raw_) * oscillator_ppm / 1'000'000;
+    wandered_ += further;
+    within_ += further;
+  }
   raw_ = raw;
   ahead_ = ahead;
   updated_ = tracking.updated;
 }
 
-// chronyd's time is `ahead` of a source's.
-void Numbering::hear(Duration ahead, Duration error, Duration chronyds_bound) {
+// chronyd's time is `ahead` of a source's, but for what it has wandered `since`.
+void Numbering::hear(Duration ahead, Duration error, Duration since, Duration chronyds_bound) {
   if (abs(ahead) <= error + chronyds_bound + kNotableMove)
-    within_ = std::min(within_, abs(ahead) + error);
+    within_ = std::min(within_, abs(ahead) + error + since);
 }
 
 bool Numbering::vouches_for(const Tracking& tracking, const WallReading& clock,
@@ -54,13 +59,13 @@ bool Numbering::vouches_for(const Tracking& tracking, const WallReading& clock,
   if (tracking.was_gathering) within_ = 0ns;
   // Fast pulses may be misnumbered within a source's error, so the narrower witness decides.
   const Duration widest = agreed ? agreed->half_width() + clock.blur : kLargestDuration;
-  for (const auto& [source, changes] : sources_ | std::views::values) {
+  for (const auto& [source, changes, showed_at, taken_after] : sources_ | std::views::values) {
     if (!source.is_clock && source.newest && changes == kChangesNeeded && source.error <= widest)
-      hear(*source.newest, source.error, tracking.bound);
+      hear(*source.newest, source.error, wandered_ - taken_after, tracking.bound);
   }
   if (agreed) {
     const UtcTime middle = agreed->earliest + agreed->half_width();
-    hear(UtcTime{clock.wall + tracking.correction} - middle, widest, tracking.bound);
+    hear(UtcTime{clock.wall + tracking.correction} - middle, widest, 0ns, tracking.bound);
   }
   return within_ <= kNearlyHalfASecond;
 }

@@ -29,13 +29,17 @@ class Numbering {
   struct Source {
     SourceReply last;
     int changes = 0;  // of its newest sample, since the last move
+    // `wandered_`, as that sample showed, and as the one before it did.
+    Duration showed_at{};
+    Duration taken_after{};
   };
 
   void follow(const Tracking& tracking, const WallReading& clock, uint32_t oscillator_ppm);
-  void hear(Duration ahead, Duration error, Duration chronyds_bound);
+  void hear(Duration ahead, Duration error, Duration since, Duration chronyds_bound);
 
   std::map<uint32_t, Source> sources_;
   uint32_t next_ = 0;
+  Duration wandered_{};  // the most that chronyd's time has moved against UTC, back and forth
   Duration within_ = kLargestDuration;
   std::optional<Duration> raw_;  // of the last reply
   Duration ahead_{};             // chronyd's time then, of the raw oscillator
