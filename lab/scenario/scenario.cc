@@ -229,7 +229,7 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
   scenario.machines = read_machines(top.table("machines"), scenario.sites);
   scenario.expect = read_expect(top.table("expect"), scenario);
   read_faults(top, scenario);
-  if (has_own_scopes(scenario)) std::erase(scenario.expect.too_wide, KnownWidth::cut_off_scope);
+  if (has_own_scopes(scenario)) std::erase_if(scenario.expect.too_wide, ends_with_own_scopes);
   size_t servers = 0;
   for (const Site& site : scenario.sites) servers += site.servers;
   scenario.utc = read_utc_plan(top.table("utc"), servers);

@@ -13,16 +13,23 @@ namespace sc::lab {
 namespace {
 
 constexpr double kCalmEndSeconds = 6;
+constexpr double kAimedShare = 0.15;
 
 // Writes one table of the file at a time, and notes what later ones depend on.
 class Drafter {
  public:
   Drafter(uint64_t seed, uint32_t feature_level) : seed_(seed), dice_(random_for(seed, "swarm")) {
     shape_.feature_level = feature_level;
+    if (Dice aims(random_for(seed, "juncture")); aims.chance(kAimedShare))
+      juncture_ = static_cast<Juncture>(aims.from(0, static_cast<int>(Juncture::restore)));
   }
 
   Draft draw() {
-    draw_shape();
+    juncture_ ? draw_shape_for(*juncture_) : draw_shape();
+    for (const Shape::Site& site : shape_.sites) {
+      shape_.servers += site.servers;
+      shape_.hosts += site.hosts;
+    }
     write_settings();
     const size_t end_of_settings = text_.size();
     for (const Shape::Site& site : shape_.sites) write_site(site);
@@ -30,13 +37,13 @@ class Drafter {
       for (size_t a = 0; a < b; ++a) write_link(shape_.sites[a], shape_.sites[b]);
     }
     write_machines();
-    Ordeal ordeal = draw_faults(shape_, dice_);
+    Ordeal ordeal = juncture_ ? draw_interruption(shape_, *juncture_, dice_) : draw_faults(shape_, dice_);
     for (std::string& fault : draw_partial_faults(seed_, shape_, ordeal))
       ordeal.faults.push_back(std::move(fault));
     text_.insert(end_of_settings, draw_voters(seed_, shape_, ordeal));
     write_expectations();
     text_ += draw_utc(seed_, shape_, ordeal.healed_s);
-    draw_site_fault(seed_, shape_, ordeal);
+    if (!juncture_) draw_site_fault(seed_, shape_, ordeal);
     const std::string regions = draw_regions(shape_, dice_);
     return {fmt::format("name = \"swarm-{0}\"\nduration_s = {1}\nseed = {0}\nregion = {2}\n{3}",
                         seed_, std::ceil(ordeal.healed_s + kCalmEndSeconds), regions, text_),
@@ -54,8 +61,8 @@ class Drafter {
 
   void add_sites(int count, int fewest_hosts, int most_hosts) {
     for (int i = 0; i < count; ++i) {
-      shape_.sites.push_back(
-          {std::string(1, static_cast<char>('a' + i)), 0, dice_.from(fewest_hosts, most_hosts)});
+      shape_.sites.push_back({shape_.name(std::string(1, static_cast<char>('a' + i))), 0,
+                              dice_.from(fewest_hosts, most_hosts)});
     }
   }
 
@@ -84,21 +91,33 @@ class Drafter {
     } else {
       draw_odd_sites();
     }
-    for (const Shape::Site& site : shape_.sites) {
-      shape_.servers += site.servers;
-      shape_.hosts += site.hosts;
-    }
     longest_trip_ms_ = dice_.one_of({0.2, 2.0, 2.0, 8.0, 16.0, 60.0});
+  }
+
+  // These runs also bring the longest names and the largest rosters.
+  void draw_shape_for(Juncture juncture) {
+    if (dice_.chance(0.3)) shape_.name_length = kLongestName;
+    const bool largest = juncture == Juncture::change && dice_.chance(0.02);
+    int sites = dice_.from(juncture == Juncture::unsaved_change ? 3 : 1, 3);
+    if (juncture == Juncture::rival_changes) sites = 3;  // so that seven eighths are not all
+    if (largest) sites = 5;
+    const int hosts = juncture == Juncture::count_of_hosts ? 10 : 4;
+    add_sites(sites, hosts, hosts + 2);
+    // The last seat is for the server that the change may add.
+    for (Shape::Site& site : shape_.sites)
+      site.servers = largest ? static_cast<int>(kMostServers - 1) / sites : 3;
+    longest_trip_ms_ = dice_.one_of({0.2, 2.0});
   }
 
   void write_settings() {
     table("[settings]");
     key("feature_level", shape_.feature_level);
-    shape_.oscillator_ppm = dice_.one_of({100, 100, 100, 20, 500});
+    const bool awaits_an_era = juncture_ >= Juncture::first_round;
+    shape_.oscillator_ppm = awaits_an_era ? 100 : dice_.one_of({100, 100, 100, 20, 500});
     key("oscillator_ppm", shape_.oscillator_ppm);
     // A low limit makes refusals, and the wait for a new era, happen within seconds.
-    const bool low_limit = longest_trip_ms_ <= 2 && shape_.oscillator_ppm >= 100 &&
-                           dice_.chance(shape_.accident_prone ? 0.8 : 0.15);
+    const bool low_limit = awaits_an_era || (longest_trip_ms_ <= 2 && shape_.oscillator_ppm >= 100 &&
+                           dice_.chance(shape_.accident_prone ? 0.8 : 0.15));
     const double refuse_ms = low_limit ? 3 + shape_.oscillator_ppm / 100.0 : 250;
     if (low_limit) key("refuse_ms", refuse_ms);
     shape_.readable_s = refuse_ms * 1000 / (2.5 * shape_.oscillator_ppm);
@@ -141,7 +160,7 @@ class Drafter {
     table("[[link]]");
     key("between", link.between);
     key("delay_ms", draw_delays(link, dice_));
-    link.disproved = dice_.chance(0.03);
+    link.disproved = !juncture_ && dice_.chance(0.03);
     // Beyond the jitter too, which would hide it from a round trip.
     const double declared_ms =
         link.disproved ? link.round_trip_ms * dice_.one_of({0.5, 1.0, 5.0}) + 5 : link.floor_ms;
@@ -155,7 +174,9 @@ class Drafter {
     table("[clocks]");
     key("drift_ppm", shape_.oscillator_ppm);
     key("pattern", dice_.one_of({R"("uniform")", R"("extremes")", R"("flip")", R"("flip")"}));
-    key("wall_error_ms", dice_.one_of({0, 50, 50, 100'000}));
+    const int wall_error_ms = dice_.one_of({0, 50, 50, 100'000});
+    key("wall_error_ms", wall_error_ms);
+    shape_.wall_error_s = wall_error_ms / 1000.0;
     table("[load]");
     key("stamps_per_s", 200);
     key("zipf", 1.1);
@@ -188,6 +209,7 @@ class Drafter {
   uint64_t seed_;
   Dice dice_;
   Shape shape_;
+  std::optional<Juncture> juncture_;
   double longest_trip_ms_ = 0;
   std::string text_;
 };
@@ -199,6 +221,10 @@ std::string Draft::text() const { return fmt::format("{}{}", head, fmt::join(fau
 const Shape::Site& Shape::site_with(int least, Dice& dice) const {
   const Site& drawn = sites[dice.from(0, static_cast<int>(sites.size()) - 1)];
   return drawn.servers >= least ? drawn : *std::ranges::max_element(sites, {}, &Site::servers);
+}
+
+std::string Shape::name(std::string_view stem) const {
+  return fmt::format("{:x<{}}", stem, name_length);
 }
 
 double Shape::era_wait() const {
@@ -243,7 +269,7 @@ std::string draw_regions(const Shape& shape, Dice& dice) {
   std::vector<std::string> regions;
   for (size_t i = 0; i + 1 < members.size(); ++i) {
     if (!members.at(i).empty())
-      regions.push_back(fmt::format(R"({{name = "r{}", sites = {}}})", i + 1, members.at(i)));
+      regions.push_back(fmt::format(R"({{name = "{}", sites = {}}})", shape.name(fmt::format("r{}", i + 1)), members.at(i)));
   }
   return fmt::format("[{}]", fmt::join(regions, ", "));
 }

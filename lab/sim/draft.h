@@ -44,8 +44,11 @@ struct Shape {
   int oscillator_ppm = 100;
   uint32_t feature_level = kFoundingLevel;
   bool accident_prone = false;
+  size_t name_length = 1;  // sites and regions have names of at least so many letters
+  double wall_error_s = 0;
   double readable_s = 0;  // until an old span must have passed the refusal limit
 
+  std::string name(std::string_view stem) const;
   // One with at least so many servers, or else the largest.
   const Site& site_with(int least, Dice& dice) const;
   bool waits_are_short() const { return readable_s < 30; }
@@ -81,6 +84,21 @@ struct Ordeal {
 };
 
 Ordeal draw_faults(const Shape& shape, Dice& dice);
+
+// What a run is about that has one aimed incident in place of those. It needs sites of three
+// servers or more. From `first_round` on, it needs short waits.
+enum class Juncture : uint8_t {
+  change,
+  unsaved_change,
+  rival_changes,
+  count_of_hosts,
+  freeze,
+  recover,
+  first_round,
+  restore,
+};
+Ordeal draw_interruption(const Shape& shape, Juncture juncture, Dice& dice);
+
 // A [utc] table, or nothing. It has dice of its own, so that it changes no other draw.
 std::string draw_utc(uint64_t seed, const Shape& shape, double healed_s);
 // Likewise: any `sever`, `paths`, `mtu` and `cap`; and a line of [settings] that leaves the sites

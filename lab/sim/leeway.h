@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "common/base/vectors.h"
 #include "judge/health.h"
@@ -58,10 +59,14 @@ class Leeway {
   bool state_lost() const { return trouble_.state_lost; }
   // Whether a fault of the last 3 s slowed packets, dropped some, or left a site one server.
   bool half_broken() const;
-  // Whether no such fault lies within that site or region, which a cut may yet part from the rest.
-  bool whole(SiteIndex home, Scope scope) const;
-  // Whether a server has lied in a site of two, in this era.
-  bool pair_disputed() const { return pair_disputed_; }
+  // Whether a fault of the last 3 s slowed the packets of one of its servers.
+  bool lags(SiteIndex site) const;
+  // The sites of two in which a server has lied, in this era.
+  const std::set<SiteIndex>& disputed_pairs() const { return disputed_pairs_; }
+  // Whether the latest faults are over, were only restarts, and yet have left an excess.
+  bool restarts_left_excess() const {
+    return quiet() && trouble_.state_lost && trouble_.only_restarts && !trouble_.vouched;
+  }
   // Since when no fault has been in force, or has stood in the way of a frame; or kEndOfTime.
   RunTime faultless_since() const { return faultless_since_; }
   RunTime frames_due_since() const {
@@ -84,6 +89,7 @@ class Leeway {
     bool forgot = false;  // in this trouble, it went unsteered while servers stopped or changed
     bool waits = false;
     RunTime waited_at = -kEndOfTime;
+    std::optional<RunTime> renewed_at;  // if its era began in the last 3 s
   };
   struct Census {
     int members = 0;
@@ -112,6 +118,7 @@ class Leeway {
   bool partly_broken() const;
   double fade() const;                       // the least rate at which an excess must fall
   bool exchanged(NodeId a, NodeId b) const;  // for the last 3 s, over links that no fault has hit
+  void end_old_eras();
   void forget_the_past();
   void note_hits();
   void survey();
@@ -141,7 +148,7 @@ class Leeway {
   std::map<size_t, Strike> strikes_;           // in force, or ended in the last 3 s
   std::vector<std::array<SiteIndex, 2>> cut_;  // the links that those hit
   bool stale_ = true;                          // any of the above has changed since the survey
-  bool pair_disputed_ = false;
+  std::set<SiteIndex> disputed_pairs_;
   uint64_t version_ = 0;
   RunTime now_{}, faultless_since_{};
   RunTime changed_{};  // when a fault last began or ended

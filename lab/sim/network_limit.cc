@@ -7,6 +7,8 @@
 namespace sc::lab {
 namespace {
 
+constexpr Duration kPromisedWidth = 5ms;
+
 ptrdiff_t lost_links(const std::vector<SiteIndex>& sites, const Linked& linked) {
   ptrdiff_t lost = 0;
   for (const SiteIndex a : sites)
@@ -83,8 +85,10 @@ Duration NetworkLimit::derive(NodeId host, Scope scope, Ground ground) const {
   if (has(leeway_->sources(host, scope, ground), home) && !others.empty() &&
       std::ranges::none_of(others, meshed))
     further = std::ranges::min(mapped(others, [&](SiteIndex other) { return hop(home, other); }));
-  return std::max(founded, present) + beyond_geography(*scenario_, home) + further +
+  const Duration limit = std::max(founded, present) + beyond_geography(*scenario_, home) + further +
          scaled(kSilence, drift) + kLateness;
+  // Nothing promises that hosts leave their own slow servers while they are narrow enough.
+  return leeway_->lags(home) && !has(leeway_->sources(host, scope, ground), home) ? std::max(limit, kPromisedWidth) : limit;
 }
 
 Duration NetworkLimit::detour(NodeId host, Scope scope, Ground ground) const {

@@ -39,7 +39,9 @@ std::optional<Duration> WidthCheck::admit(const Read& read) {
     }
     if (ground == Ground::untouched && read.span) admitted = bound->extra;
   }
-  excused_ += strictest && (!read.span || read.span->half_width() > strictest->limit) ? 1 : 0;
+  if (!strictest || (read.span && read.span->half_width() <= strictest->limit)) return admitted;
+  ++excused_;
+  excused_by_restarts_ += leeway_->restarts_left_excess() ? 1 : 0;
   return admitted;
 }
 
@@ -47,7 +49,8 @@ std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground gro
                                                     const Bound& bound) {
   if (ground == Ground::untouched) return std::nullopt;
   const SiteIndex home = (*nodes_)[read.host].site;
-  const bool served_at_home = has(leeway_->sources(read.host, read.scope, ground), home);
+  const std::vector<SiteIndex> sources = leeway_->sources(read.host, read.scope, ground);
+  const bool served_at_home = has(sources, home);
   // No defect makes a host wider than an outage of its site's servers would.
   const Bound as_if_down{
       outer_limit(),
@@ -59,15 +62,16 @@ std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground gro
   const bool never_told = !read.span && read.scope != Scope::cluster &&
                           (ground == Ground::own_voters ? leeway_->state_lost() : !served_at_home);
   if (!keeps(read, as_if_down) && !never_told) return std::nullopt;
+  const KnownWidth cut_off = keeps(read, as_if_down) ? KnownWidth::cut_off_scope : KnownWidth::cut_off_scope_lost;
   if (ground == Ground::own_voters)
-    return leeway_->own_scopes() ? std::nullopt : std::optional(KnownWidth::cut_off_scope);
-  // A scope that steers itself owes nothing to what is broken outside it.
-  if (leeway_->own_scopes() && leeway_->whole(home, read.scope) && !leeway_->pair_disputed())
-    return std::nullopt;
+    return leeway_->own_scopes() ? std::nullopt : std::optional(cut_off);
   if (read.scope != Scope::cluster && !leeway_->own_scopes() &&
       network_.has_grown(read.host, ground) && leeway_->half_broken())
-    return KnownWidth::cut_off_scope;
-  return leeway_->pair_disputed() ? std::optional(KnownWidth::liar_in_a_pair) : std::nullopt;
+    return cut_off == KnownWidth::cut_off_scope ? KnownWidth::longer_route : cut_off;
+  const auto disputed = [&](SiteIndex site) { return leeway_->disputed_pairs().contains(site); };
+  if (disputed(home) || (!served_at_home && std::ranges::any_of(sources, disputed)))
+    return KnownWidth::liar_in_a_pair;
+  return std::nullopt;
 }
 
 void WidthCheck::blame(const Read& read, const Bound& bound, std::optional<KnownWidth> defect) {

@@ -34,6 +34,8 @@ class WidthCheck {
   const std::map<KnownWidth, Violations>& known() const { return known_; }
   uint64_t bound() const { return bound_; }
   uint64_t excused() const { return excused_; }  // of those, past the limit but for an exception
+  // Of those, after most servers had merely restarted.
+  uint64_t excused_by_restarts() const { return excused_by_restarts_; }
 
  private:
   struct Bound {
@@ -55,6 +57,7 @@ class WidthCheck {
   std::map<KnownWidth, Violations> known_;
   uint64_t bound_ = 0;
   uint64_t excused_ = 0;
+  uint64_t excused_by_restarts_ = 0;
 };
 
 }  // namespace sc::lab

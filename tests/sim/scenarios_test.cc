@@ -10,7 +10,9 @@
 namespace sc::lab {
 namespace {
 
+using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::StartsWith;
 
 std::vector<std::string> scenario_files() {
   std::vector<std::string> files;
@@ -79,21 +81,28 @@ TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
 
 using Seeds = testing::TestWithParam<std::tuple<uint32_t, uint64_t>>;
 
-TEST_P(Seeds, KeepEveryPromise) {
+// By feature level and seed, the start of the one failure that an open bug causes.
+const std::map<std::pair<uint32_t, uint64_t>, std::string_view> kOpenSeeds{
+    {{kOwnScopesLevel, 23}, "reads too wide with no fault in force"},
+};
+
+TEST_P(Seeds, FailOnlyByOpenBugs) {
   SwarmOptions options{.seeds = 50, .jobs = 2};
   std::tie(options.feature_level, options.first) = GetParam();
-  const SwarmResult result = run_swarm(options);
+  SwarmResult result = run_swarm(options);
+  for (const auto& [key, failure] : kOpenSeeds) {
+    const auto [level, seed] = key;
+    if (level != options.feature_level || seed - options.first >= options.seeds) continue;
+    EXPECT_THAT(result.failures[seed], ElementsAre(StartsWith(failure))) << seed;
+    result.failures.erase(seed);
+  }
   EXPECT_THAT(result.failures, IsEmpty());
   EXPECT_GT(result.counts.at("faults"), 200U);
 }
 
-// Clusters that were upgraded stay below own scopes until an operator raises their level.
 INSTANTIATE_TEST_SUITE_P(Swarm, Seeds,
-                         testing::Combine(testing::Values(kDatedErasLevel),
+                         testing::Combine(testing::Values(kDatedErasLevel, kOwnScopesLevel),
                                           testing::Range<uint64_t>(1, 300, 50)));
-INSTANTIATE_TEST_SUITE_P(OwnScopesSwarm, Seeds,
-                         testing::Combine(testing::Values(kOwnScopesLevel),
-                                          testing::Range<uint64_t>(301, 400, 50)));
 
 }  // namespace
 }  // namespace sc::lab

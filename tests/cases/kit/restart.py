@@ -1,5 +1,6 @@
 """What must follow once most servers have restarted: an operator's word ends the width, and without
-one it is slewed away. The argument `unattended` leaves the word out."""
+one it is slewed away. The argument `unattended` leaves the word out. So does `unaided`, but
+it asks for as much as with the word."""
 
 import subprocess
 import sys
@@ -16,6 +17,8 @@ Admin = Callable[..., subprocess.CompletedProcess[str]]
 
 def vouch(admin: Admin, stopped: float, skipped: float = 0) -> None:
     """`stopped` is by time.monotonic(), and the clocks have since skipped so many seconds."""
+    if "unaided" in sys.argv:
+        return
     began = time.monotonic()
     done = admin("recover", "--yes", "--down-for", f"{int(began - stopped + skipped)}s")
     took = time.monotonic() - began
@@ -40,6 +43,12 @@ def slewing(half_width: Callable[[], float]) -> tuple[bool, str]:
     took, after = time.monotonic() - began, least_in_a_second()
     right = LEAST_SLEW * took <= before - after <= SLEW * took + JITTER
     return not right, f"the half-width went from {before:.2f} to {after:.2f} ms in {took:.1f} s"
+
+
+def play_unaided(scene: Path) -> None:
+    """Plays that case without the word. The control gives it."""
+    words = [] if "control" in sys.argv else ["unaided"]
+    sys.exit(subprocess.run([sys.executable, scene, *words]).returncode)
 
 
 def play_unattended(twin: str) -> None:
