@@ -12,9 +12,9 @@ namespace sc {
 class ClusterSteerer final : private Mandate {
  public:
   // `adopted` is the newest frame that the majority held at the election. The quorum must outlive
-  // this.
-  ClusterSteerer(ServerId self, Quorum& quorum, Frame adopted, uint64_t seed, LocalTime now)
-      : quorum_(&quorum), epoch_(quorum.epoch()), steerer_(self, std::move(adopted), seed, now) {}
+  // this, and so must `roster`, which the server keeps up to date.
+  ClusterSteerer(ServerId self, Quorum& quorum, const std::shared_ptr<const Roster>& roster, Frame adopted, uint64_t seed, LocalTime now)
+      : quorum_(&quorum), roster_(&roster), epoch_(quorum.epoch()), steerer_(self, std::move(adopted), seed, now) {}
 
   void on_reply(ServerId from, ProbeReply reply, LocalTime now) {
     steerer_.on_reply(from, std::move(reply), now);
@@ -32,7 +32,7 @@ class ClusterSteerer final : private Mandate {
   }
 
  private:
-  const std::shared_ptr<const Roster>& roster() const override { return quorum_->roster(); }
+  const std::shared_ptr<const Roster>& roster() const override { return *roster_; }
   bool responsive(ServerId server, Duration within, LocalTime now) const override {
     return quorum_->responsive(server, within, now);
   }
@@ -50,6 +50,7 @@ class ClusterSteerer final : private Mandate {
   bool awaits_sites(const Frame& first, const std::vector<ProbeReply>& replies);
 
   Quorum* quorum_;
+  const std::shared_ptr<const Roster>* roster_;
   Epoch epoch_;
   Steerer steerer_;
   Eras eras_;
