@@ -257,5 +257,23 @@ TEST(Decide, NamesOneCommandAndWhatItVouchesFor) {
   }
 }
 
+TEST(Decide, CountsAnOperatorsDurationAsWaited) {
+  const auto step = [](Duration off, const Twist& twist) {
+    Scene scene(off, 5s);
+    scene.stall.hosts.listened = true;
+    scene.stall.down_for = 1h;
+    twist(scene);
+    return text_of(scene.step());
+  };
+  const std::string whole_wait = waits(kWait + gain(1h + 5s) - 5s);
+  EXPECT_EQ(step(1h, as_it_is), begins_at(1h + 5s));
+  EXPECT_EQ(step(1min, as_it_is), waits(kBound - 65s));
+  EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.hosts.listened = false; }), whole_wait);
+  EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.hosts.keeps_time = true; }), whole_wait);
+  EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.hosts.readers.emplace_back(); }), whole_wait);
+  EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.frames_lost = false; }), whole_wait);
+  EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.drifted = true; }), whole_wait);
+}
+
 }  // namespace
 }  // namespace sc

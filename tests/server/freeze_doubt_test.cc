@@ -170,25 +170,6 @@ TEST_F(AfterAStep, ThatNoProcessSawTheTimeIsDroppedAndTakenFromPeers) {
   }
 }
 
-TEST_F(AfterAStep, ThatNoProcessSawOnlyALongDownForTakesUpAnUnreadableSpan) {
-  const auto has_span_on = [&](Duration down_for) {
-    keeper.on_message(id_of("2"), Probe{.nonce = 1, .down_for = down_for}, now, mail);
-    return given().has_value();
-  };
-  const auto stop_for = [&](Duration length) {
-    now += length;
-    steps -= 1s;
-    restart();
-    run(1s, {});
-  };
-  stop_for(3h);
-  EXPECT_FALSE(has_span_on(1min));
-  EXPECT_TRUE(has_span_on(3h));
-  run(100ms, {"2", "3"});
-  stop_for(1min);
-  EXPECT_FALSE(has_span_on(3h));
-}
-
 TEST_F(AfterAStep, ARestartedServerDoesNotTakeTheClusterToHaveNoHosts) {
   hear_host(WallClock::steady);
   restart();

@@ -20,7 +20,6 @@ struct MostAnchors final : Mandate {
   }
   bool committed() const override { return true; }
   bool settled() const override { return true; }
-  Duration down_for() const override { return 0ns; }
   void on_probe() override {}
   std::optional<Frame> propose(Framer& /*framer*/, const Frame& /*last*/,
                                std::vector<ProbeReply> /*replies*/,

@@ -72,8 +72,9 @@ def go_on(release: Path) -> None:
             expect_refusal(nodes, THIS, "can't measure the outage", *recover)
             (wait,) = nodes.ask(THIS, "status")["waits"]
             expect(0 < wait["left_ns"] < 3600e9, "it counts down to a new era")
-            return
-        nodes.ask(THIS, *recover)
+            nodes.ask(THIS, "recover", "--down-for", "2h", "--yes")
+        else:
+            nodes.ask(THIS, *recover)
         nodes.await_health(THIS)
         after = nodes.ask(THIS, "status")
         expect_kept(before, after)

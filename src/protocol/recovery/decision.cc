@@ -67,7 +67,7 @@ class Outlook {
   // The saved horizon ran ahead of the frames. That is waited out too, until the date passes the
   // bound. A wall clock that is behind never does, so the counters end it as well.
   Duration left_unattended() const {
-    const Duration left = wait_after(era_, hold_) + lead_ - stall_->waited;
+    const Duration left = wait_after(era_, hold_) + lead_ - unsteered();
     return std::max(left + gain_ + doubt_ + behind_, std::min(bound_ - date_, left + ahead_));
   }
 
@@ -100,6 +100,15 @@ class Outlook {
   }
 
  private:
+  // An operator may know of more than the servers have counted. That stands as far as the date
+  // bears it out, unless the era can go on, or someone can still read.
+  Duration unsteered() const {
+    const Watch& hosts = stall_->hosts;
+    if (!stall_->frames_lost || stall_->drifted || !hosts.listened || hosts.keeps_time || !hosts.readers.empty())
+      return stall_->waited;
+    return std::max(stall_->waited, std::min(stall_->down_for, date_ - newest_));
+  }
+
   bool borne_out() const { return stall_->clocks.usual >= stall_->wall - 2 * kFurthestWallLead; }
 
   // Servers' wall clocks that are behind the others pass the last read so much later. Waiting for

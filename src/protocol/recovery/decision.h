@@ -45,6 +45,7 @@ struct Stall {
   // The date by a reckoning that not every later steerer could repeat. It is only waited for.
   std::optional<ClusterTime> other_date;
 
+  Duration down_for{};  // nobody has steered for so long, on an operator's word
   Word word = Word::none;
   // Since a word ended the old spans, and the last server gave its own up.
   std::optional<Duration> vouched;

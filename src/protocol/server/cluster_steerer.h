@@ -39,7 +39,6 @@ class ClusterSteerer final : private Mandate {
   bool committed() const override { return !quorum_->payload_incomplete() && quorum_->settled(); }
   bool settled() const override { return quorum_->settled(); }
   void on_probe() override { word_ = quorum_->down_for(); }
-  Duration down_for() const override { return word_.value_or(DownFor{}).length; }
   std::optional<Frame> propose(Framer& framer, const Frame& last, std::vector<ProbeReply> replies,
                                const std::vector<ServerId>& anchors, Mail& out) override;
   void on_announce() override;
