@@ -69,6 +69,8 @@ class AfterAStep : public testing::Test {
         reply.machines = peers_machines;
         if (!in_doubt)
           reply.answers = {{Scope::cluster, kClusterScope, {span.latest, span.earliest}}};
+        if (!in_doubt && peers_give_site)
+          reply.answers.push_back({Scope::site, id_of("a"), {span.latest, span.earliest}});
         keeper.on_message(letter->to, reply, now, mail);
       }
     } while (now < end);
@@ -100,6 +102,7 @@ class AfterAStep : public testing::Test {
   Duration lost{};                         // by this server's counter
   std::map<std::string, Duration> behind;  // what each peer's has lost
   uint64_t hosts_machine = kHostsMachine;
+  bool peers_give_site = false;  // its time, besides the cluster's
   HostNews peers_hosts;
   std::vector<MachineNews> peers_machines;
   Mail mail;
@@ -168,6 +171,21 @@ TEST_F(AfterAStep, ThatNoProcessSawTheTimeIsDroppedAndTakenFromPeers) {
     run(100ms, {"2", "3"});
     EXPECT_GT(given().value().latest, around().center()) << stopped;
   }
+}
+
+using UnpinnedAnchor = AfterAStep;
+
+TEST_F(UnpinnedAnchor, AsksItsHostsOnlyUntilTheSteererHasReachedIt) {
+  const auto asks_after = [&](Duration length) {
+    run(length, {"2", "3"});
+    Service service;
+    keeper.describe(service);
+    return service.wants_handback;
+  };
+  peers_give_site = true;
+  EXPECT_TRUE(asks_after(10s));
+  keeper.on_message(id_of("2"), Probe{1, {id_of("1"), id_of("2"), id_of("3")}}, now, mail);
+  EXPECT_FALSE(asks_after(6s));
 }
 
 TEST_F(AfterAStep, ARestartedServerDoesNotTakeTheClusterToHaveNoHosts) {
