@@ -38,7 +38,7 @@ void Scopes::advance(LocalTime now, Duration wall, const Absence& absence) {
     if (seat.interrupted) {
       seat.steerer.reset();
     } else {
-      seat.steerer->lapse_words();
+      seat.steerer->on_possible_pause();
     }
   }
 }

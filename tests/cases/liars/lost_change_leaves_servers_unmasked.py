@@ -1,14 +1,15 @@
-"""Right: one server of a site that is not declared unmasked is outvoted (C20, C21). "A single source
-counts only from a roster that some server calls saved" (docs/safety.md).
-Trigger: the steerer's site is cut off while `settings set --unmasked-site` runs. The command exits 3, and
-the majority goes on without the change, so it is never made. Still in the cut, the clocks of one of
-that site's three servers jump back. The other two believe it alone. `control` cuts just before the command."""
+"""Right: one server of a site that is not declared unmasked is outvoted (C20, C21). "A single
+source counts only from a roster that some server calls saved" (docs/safety.md).
+Trigger: the steerer's site is cut off while `settings set --unmasked-site` runs. The command
+exits 3, and the majority goes on without the change, so it is never made. Still in the cut, the
+clocks of one of that site's three servers jump back. The other two believe it alone. `control`
+cuts just before the command."""
 
 import sys
 from time import sleep
 
 from lost_change import attempt, no_scene
-from net import MS, Net, verdict
+from net import Net, verdict
 
 with Net([3, 2, 2], hosts=[3, 2, 0], burst=10) as w:
     heal = w.heal
@@ -32,5 +33,8 @@ with Net([3, 2, 2], hosts=[3, 2, 0], burst=10) as w:
     seen = w.finish()
     verdict(
         seen["order"],
-        f"{seen['order']} of {seen['reads']} reads out of order, by up to {seen['max_order_ms']} ms",
+        (
+            f"{seen['order']} of {seen['reads']} reads out of order, by up to"
+            f" {seen['max_order_ms']} ms"
+        ),
     )

@@ -1,10 +1,10 @@
-"""Right: a true `recover --down-for` keeps stamps in order, also after one site's freeze that ends with
-its wall clocks set right (B1, C76).
-Trigger: site a's servers are stopped, and the others steer for 14 s more. Those then lose power, and the
-hosts read on until they are too wide, and reboot. Meanwhile a's machines are frozen for 32 s, and their
-wall clocks are set right. 36 s after the last frame all servers start, and the operator says
-`--down-for 35s`. refuse_ms is 6, so a span lives for 24 s and not 17 minutes. In the control nothing
-freezes, and a's wall clocks only step by 1 ms."""
+"""Right: a true `recover --down-for` keeps stamps in order, also after one site's freeze that ends
+with its wall clocks set right (B1, C76).
+Trigger: site a's servers are stopped, and the others steer for 14 s more. Those then lose power,
+and the hosts read on until they are too wide, and reboot. Meanwhile a's machines are frozen for
+32 s, and their wall clocks are set right. 36 s after the last frame all servers start, and the
+operator says `--down-for 35s`. refuse_ms is 6, so a span lives for 24 s and not 17 minutes. In
+the control nothing freezes, and a's wall clocks only step by 1 ms."""
 
 import sys
 from time import sleep
@@ -32,6 +32,8 @@ with Net([2, 2, 2], hosts=[0, 1, 1], refuse_ms=6, direct=True, drift=0, burst=3,
     seen = w.finish()
     verdict(
         seen["order"],
-        f"recover exits {code}; {seen['order']} of {seen['reads']} reads lie below earlier ones,"
-        f" by up to {seen['max_order_ms'] / 1000:.1f} s",
+        (
+            f"recover exits {code}; {seen['order']} of {seen['reads']} reads lie below earlier"
+            f" ones, by up to {seen['max_order_ms'] / 1000:.1f} s"
+        ),
     )
