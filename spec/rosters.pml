@@ -15,15 +15,17 @@
 
 typedef Register {
   byte epoch;
-  byte number;      /* of its last change, which also serves as the roster's version */
-  byte changed_in;  /* the epoch of that */
+  byte sequence;
+  byte number;      /* of its last change */
+  byte reserved;    /* for the next */
+  byte version;     /* of the roster. It rises with the epoch of its last change */
   bool saved;
   byte changes      /* for the checks only: a bit for each that it holds */
 }
 
 Register server[N], host;
 byte promised[N];
-bool steers[N];
+bool steers[N], has_number[N];
 byte epochs, changes;
 
 #define lost_change_replaced 1
@@ -34,19 +36,26 @@ byte epochs, changes;
 inline copy(to, from) {
   to.epoch = from.epoch;
   to.number = from.number;
-  to.changed_in = from.changed_in;
+  to.sequence = from.sequence;
+  to.reserved = from.reserved;
+  to.version = from.version;
   to.saved = from.saved;
   to.changes = from.changes
 }
 
-#define NEWER(a, b) (a.epoch > b.epoch || a.epoch == b.epoch && a.number > b.number)
-#define SAME(a, b) (a.epoch == b.epoch && a.number == b.number)
+#define NEWER(a, b) (a.epoch > b.epoch || a.epoch == b.epoch && a.sequence > b.sequence)
+#define SAME(a, b) (a.epoch == b.epoch && a.sequence == b.sequence)
 #define COMMITTED(s) (SAME(server[s], server[(s + 1) % N]) || SAME(server[s], server[(s + 2) % N]))
 
 #ifdef CHANGES_ONLY_COUNTED
-#define SKIPPED(s) 0
+#define LAST_TAKEN(s) server[s].number
 #else
-#define SKIPPED(s) (server[s].epoch - server[s].changed_in)
+#define LAST_TAKEN(s) server[s].reserved
+#endif
+#ifdef NUMBER_USED_BEFORE_IT_IS_SAVED
+#define RESERVED(s) has_number[s]
+#else
+#define RESERVED(s) (has_number[s] && COMMITTED(s))
 #endif
 #ifdef UNSAVED_ROSTER_COUNTS
 #define HOST_RELIES true
@@ -56,10 +65,10 @@ inline copy(to, from) {
 #ifdef VERSIONS_ONLY_RISE
 #define LOST_BY(reply) false
 #else
-#define LOST_BY(reply) (reply.number < host.number && !host.saved && reply.epoch > host.epoch)
+#define LOST_BY(reply) (reply.version < host.version && !host.saved && reply.epoch > host.epoch)
 #endif
 #define PRECEDES(reply) \
-  (reply.number > host.number && (reply.saved || reply.epoch >= host.epoch) || LOST_BY(reply))
+  (reply.version > host.version && (reply.saved || reply.epoch >= host.epoch) || LOST_BY(reply))
 
 inline elect(s, voter) {
   printf("server %d is elected with %d\n", s, voter);
@@ -72,14 +81,24 @@ inline elect(s, voter) {
   promised[s] = epochs;
   promised[voter] = epochs;
   steers[s] = true;
+  has_number[s] = false;
   steers[voter] = false;
   assert(!HOST_RELIES || HOLDS(server[s].changes, host.changes))
 }
 
+inline reserve(s) {
+  printf("server %d reserves a number\n", s);
+  server[s].sequence++;
+  server[s].reserved = LAST_TAKEN(s) + 1;
+  has_number[s] = true
+}
+
 inline change(s) {
   printf("server %d makes change %d\n", s, changes);
-  server[s].number = server[s].number + 1 + SKIPPED(s);
-  server[s].changed_in = server[s].epoch;
+  server[s].sequence++;
+  server[s].number = server[s].reserved;
+  server[s].version = MAX(server[s].version + 1, server[s].epoch * CHANGES);
+  has_number[s] = false;
   server[s].saved = false;
   server[s].changes = server[s].changes | 1 << changes;
   changes++
@@ -91,7 +110,7 @@ inline hear(s) {
   assert(!(GOAL == lost_change_replaced && LOST_BY(server[s])));
   if
   :: PRECEDES(server[s]) -> copy(host, server[s])
-  :: server[s].number == host.number ->
+  :: server[s].version == host.version ->
     host.epoch = MAX(host.epoch, server[s].epoch);
     host.saved = host.saved || server[s].saved
   :: else
@@ -112,8 +131,9 @@ end:
   WITH(_pid, (_pid + 1) % N)
   WITH(_pid, (_pid + 2) % N)
   :: d_step { steers[_pid] && COMMITTED(_pid) -> server[_pid].saved = true }
-  :: d_step { steers[_pid] && server[_pid].saved && COMMITTED(_pid) && changes < CHANGES ->
-      change(_pid) }
+  :: d_step { steers[_pid] && server[_pid].saved && COMMITTED(_pid) && !has_number[_pid] &&
+              changes < CHANGES -> reserve(_pid) }
+  :: d_step { steers[_pid] && RESERVED(_pid) && changes < CHANGES -> change(_pid) }
   :: d_step { hear(_pid) }
   od
 }
