@@ -9,7 +9,7 @@ Readers, agents, servers and the simulator each had their own idea of whether an
 A server stays in doubt for the usual 250 ms, so that frozen peers can't hand the wrong time back, and then drops its time.
 
 The cost: any step of a stopped server's wall clock costs as much as its reboot. That alone would have ended `recover --down-for` after a stop of days on machines whose clocks are stepped, which
-`time_resumes_ahead_of_the_date` plays. So spans that were unreadable anyway are shelved, and a word as long as a span's life takes them up. A hidden freeze leaves their lower edges true, and by then no read is left above those.
+`time_resumes_ahead_of_the_date` plays. So at first, spans that were unreadable anyway were shelved for a long word to take up. [That was wrong](frozen-servers-resume-below-later-reads.md).
 We rejected allowing any change that drift could explain, since two steps can add up to that too.
 
 Steps that cancel exactly, or all fall within 0.4 s of a daemon's last look (K26), still pass. Such a run shows a process the same clocks as one with a single step of that sum. Only dropping the span at every step would cover it.
