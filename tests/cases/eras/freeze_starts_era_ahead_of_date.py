@@ -56,6 +56,8 @@ with Net([3, 2], hosts=2, burst=5, drift=0) as w:
         for n in frozen:
             w.jump(n, counter=-40 * 10**9, witness=-40 * 10**9)
     w.sig(signal.SIGCONT, *frozen[::-1])
+    if not until(lambda: w.now("ha1"), 5):  # the word ends if the steerer loses its term
+        w.admin("recover", "--yes", "--no-host-survived", t=15)
     ahead = lead()
     sleep(1)
     before = len(w.bad("order"))

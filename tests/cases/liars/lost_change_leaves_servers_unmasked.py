@@ -11,7 +11,9 @@ from time import sleep
 from lost_change import attempt, no_scene
 from net import Net, verdict
 
-with Net([3, 2, 2], hosts=[3, 2, 0], burst=10) as w:
+
+def play(w):
+    """Returns if the cut missed the change. One that was made would excuse wrong reads."""
     heal = w.heal
 
     def jump_and_heal():
@@ -23,18 +25,16 @@ with Net([3, 2, 2], hosts=[3, 2, 0], burst=10) as w:
     w.up()
     w.heal = jump_and_heal
     words = ["settings", "set", "--unmasked-site", "a"]
-    for _ in range(4):
-        if attempt(w, words, w.insite("a") + ["admin"], "control" in sys.argv):
-            break
-        if w.last["settings"]["unmasked_sites"]:
-            no_scene("the site was declared")
-    else:
-        no_scene("the cut didn't fall inside the change")
-    seen = w.finish()
-    verdict(
-        seen["order"],
-        (
+    if attempt(w, words, w.insite("a") + ["admin"], "control" in sys.argv):
+        seen = w.finish()
+        verdict(
+            seen["order"],
             f"{seen['order']} of {seen['reads']} reads out of order, by up to"
-            f" {seen['max_order_ms']} ms"
-        ),
-    )
+            f" {seen['max_order_ms']} ms",
+        )
+
+
+for _ in range(5):
+    with Net([3, 2, 2], hosts=[3, 2, 0], burst=10) as net:
+        play(net)
+no_scene("the cut never fell inside the change")
