@@ -37,10 +37,11 @@ class Drafter {
       for (size_t a = 0; a < b; ++a) write_link(shape_.sites[a], shape_.sites[b]);
     }
     write_machines();
-    Ordeal ordeal = juncture_ ? draw_interruption(shape_, *juncture_, dice_) : draw_faults(shape_, dice_);
+    Ordeal ordeal =
+        juncture_ ? draw_interruption(shape_, *juncture_, dice_) : draw_faults(shape_, dice_);
     for (std::string& fault : draw_partial_faults(seed_, shape_, ordeal))
       ordeal.faults.push_back(std::move(fault));
-    text_.insert(end_of_settings, draw_voters(seed_, shape_, ordeal));
+    text_.insert(end_of_settings, draw_voters(seed_, shape_));
     write_expectations();
     text_ += draw_utc(seed_, shape_, ordeal.healed_s);
     if (!juncture_) draw_site_fault(seed_, shape_, ordeal);
@@ -116,8 +117,9 @@ class Drafter {
     shape_.oscillator_ppm = awaits_an_era ? 100 : dice_.one_of({100, 100, 100, 20, 500});
     key("oscillator_ppm", shape_.oscillator_ppm);
     // A low limit makes refusals, and the wait for a new era, happen within seconds.
-    const bool low_limit = awaits_an_era || (longest_trip_ms_ <= 2 && shape_.oscillator_ppm >= 100 &&
-                           dice_.chance(shape_.accident_prone ? 0.8 : 0.15));
+    const bool low_limit =
+        awaits_an_era || (longest_trip_ms_ <= 2 && shape_.oscillator_ppm >= 100 &&
+                          dice_.chance(shape_.accident_prone ? 0.8 : 0.15));
     const double refuse_ms = low_limit ? 3 + shape_.oscillator_ppm / 100.0 : 250;
     if (low_limit) key("refuse_ms", refuse_ms);
     shape_.readable_s = refuse_ms * 1000 / (2.5 * shape_.oscillator_ppm);
@@ -269,7 +271,8 @@ std::string draw_regions(const Shape& shape, Dice& dice) {
   std::vector<std::string> regions;
   for (size_t i = 0; i + 1 < members.size(); ++i) {
     if (!members.at(i).empty())
-      regions.push_back(fmt::format(R"({{name = "{}", sites = {}}})", shape.name(fmt::format("r{}", i + 1)), members.at(i)));
+      regions.push_back(fmt::format(R"({{name = "{}", sites = {}}})",
+                                    shape.name(fmt::format("r{}", i + 1)), members.at(i)));
   }
   return fmt::format("[{}]", fmt::join(regions, ", "));
 }

@@ -79,8 +79,6 @@ struct Ordeal {
   // server may lie there afterwards.
   std::set<std::string> subtle_liars;
   std::vector<Opening> openings;
-  // Only its own hosts can tell a lone server that a `recover` is false. They ask no mere voter.
-  bool lone_server_needs_hosts = false;
 };
 
 Ordeal draw_faults(const Shape& shape, Dice& dice);
@@ -105,7 +103,7 @@ std::string draw_utc(uint64_t seed, const Shape& shape, double healed_s);
 // of one server only their vote.
 std::vector<std::string> draw_partial_faults(uint64_t seed, const Shape& shape,
                                              const Ordeal& ordeal);
-std::string draw_voters(uint64_t seed, const Shape& shape, const Ordeal& ordeal);
+std::string draw_voters(uint64_t seed, const Shape& shape);
 // At times adds a long fault within one site or on its links to the end of the ordeal.
 void draw_site_fault(uint64_t seed, const Shape& shape, Ordeal& ordeal);
 // Adds one to the ordeal, and returns when it is over. Only the `last` may leave servers down.

@@ -179,7 +179,8 @@ class Accident : Incident {
     power_cut(at, disk);
     if (shape_.waits_are_short() && dice_.chance(0.5)) return at + 4 + shape_.era_wait();
     vouch_that_no_host_survived(at + 2, disk == disk_keys("init"));
-    // Unless the operator vouches for the servers' wall clocks, those must catch up with the hosts'.
+    // Unless the operator vouches for the servers' wall clocks, those must catch up with the
+    // hosts'.
     return at + 4 + (disk == disk_keys("init") ? std::floor(2 * shape_.wall_error_s) : 0);
   }
 

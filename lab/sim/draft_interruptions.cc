@@ -78,7 +78,8 @@ class Interruption : Incident {
     const double undone = at + lasts + kOperatorSeconds;
     const int kind = dice_.from(0, 2);
     if (kind == 0) add_server(0, undone);
-    if (kind == 1) add(0, undone, "regions", fmt::format("region = {}\n", draw_regions(shape_, dice_)));
+    if (kind == 1)
+      add(0, undone, "regions", fmt::format("region = {}\n", draw_regions(shape_, dice_)));
     if (kind == 2) add(0, undone, "remove-server", aim(dice_.one_of({"steerer", "servers:1"})));
     interrupt(at, lasts, aim(dice_.one_of({"steerer", "steerer", "servers:60%", "all-servers"})));
     return undone + aftermath();
@@ -103,7 +104,8 @@ class Interruption : Incident {
   }
 
   // One site's disks have a change that was never saved, and only one other keeps the change that
-  // was. That one is last to return from a power cut, so until then only hosts know what is missing.
+  // was. That one is last to return from a power cut, so until then only hosts know what is
+  // missing.
   double rival_changes() {
     const int last = shape_.servers;
     change_behind_a_cut(10.2);
@@ -114,8 +116,8 @@ class Interruption : Incident {
     return 32 + aftermath();
   }
 
-  // A minority of the hosts has jumped alike while the servers were off, and votes first. The others
-  // ask in time, but like a virtual machine, the paused servers lose their packets.
+  // A minority of the hosts has jumped alike while the servers were off, and votes first. The
+  // others ask in time, but like a virtual machine, the paused servers lose their packets.
   double inside_a_count_of_hosts() {
     const double others_ask = 0.5 + kElectionSeconds + dice_.between(0.25, 0.65);
     reboot(0, 0.5, aim("all-servers"));
@@ -160,7 +162,8 @@ class Interruption : Incident {
     return 26 + aftermath();
   }
 
-  // The wait for an era ends during a pause. If that era led the date, a backup would fall behind it.
+  // The wait for an era ends during a pause. If that era led the date, a backup would fall behind
+  // it.
   double inside_an_eras_first_round() {
     power_cut(0, "kept");
     add(2, -1, "recover", "no_host_survived = true\n");
@@ -168,7 +171,8 @@ class Interruption : Incident {
     const double lasts = 40;
     const double steerer_at = at + dice_.between(0, 0.1);
     add(4, -1, "transfer", servers(1, 1));
-    add(at, lasts, "pause", servers(2, dice_.chance(0.7) ? shape_.servers / 2 + 1 : shape_.servers));
+    add(at, lasts, "pause",
+        servers(2, dice_.chance(0.7) ? shape_.servers / 2 + 1 : shape_.servers));
     add(steerer_at, at + lasts - steerer_at, "pause", servers(1, 1));
     const double again = at + lasts + dice_.one_of({8, 20});
     power_cut(again, "old");

@@ -53,7 +53,6 @@ class Mishap : Incident {
   // A minority can't hear the other servers, but its hosts can. So `recover` must refuse.
   double hasty_recover() {
     constexpr double kLength = 10;
-    ordeal_.lone_server_needs_hosts |= site_.servers == 1;
     add(0, kLength, "isolate", aim("servers:100%@" + site_.name) + "from = \"servers\"\n");
     add(dice_.one_of({0.1, 1.0, 4.0}), -1, "recover", fmt::format("site = \"{}\"\n", site_.name));
     return kLength;

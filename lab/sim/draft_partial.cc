@@ -95,12 +95,12 @@ std::vector<std::string> draw_partial_faults(uint64_t seed, const Shape& shape,
   return faults;
 }
 
-std::string draw_voters(uint64_t seed, const Shape& shape, const Ordeal& ordeal) {
+std::string draw_voters(uint64_t seed, const Shape& shape) {
   Dice dice(random_for(seed, "voters"));
   const auto lone = [](const Shape::Site& site) { return site.servers == 1; };
   const auto believed = [](const Shape::Site& site) { return site.anchored && site.servers > 1; };
-  const bool possible = !ordeal.lone_server_needs_hosts && std::ranges::any_of(shape.sites, lone) &&
-                        std::ranges::any_of(shape.sites, believed);
+  const bool possible =
+      std::ranges::any_of(shape.sites, lone) && std::ranges::any_of(shape.sites, believed);
   return possible && dice.chance(0.4) ? "unmasked_sites = []\n" : "";
 }
 

@@ -86,9 +86,11 @@ Duration NetworkLimit::derive(NodeId host, Scope scope, Ground ground) const {
       std::ranges::none_of(others, meshed))
     further = std::ranges::min(mapped(others, [&](SiteIndex other) { return hop(home, other); }));
   const Duration limit = std::max(founded, present) + beyond_geography(*scenario_, home) + further +
-         scaled(kSilence, drift) + kLateness;
+                         scaled(kSilence, drift) + kLateness;
   // Nothing promises that hosts leave their own slow servers while they are narrow enough.
-  return leeway_->lags(home) && !has(leeway_->sources(host, scope, ground), home) ? std::max(limit, kPromisedWidth) : limit;
+  return leeway_->lags(home) && !has(leeway_->sources(host, scope, ground), home)
+             ? std::max(limit, kPromisedWidth)
+             : limit;
 }
 
 Duration NetworkLimit::detour(NodeId host, Scope scope, Ground ground) const {

@@ -62,7 +62,8 @@ std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground gro
   const bool never_told = !read.span && read.scope != Scope::cluster &&
                           (ground == Ground::own_voters ? leeway_->state_lost() : !served_at_home);
   if (!keeps(read, as_if_down) && !never_told) return std::nullopt;
-  const KnownWidth cut_off = keeps(read, as_if_down) ? KnownWidth::cut_off_scope : KnownWidth::cut_off_scope_lost;
+  const KnownWidth cut_off =
+      keeps(read, as_if_down) ? KnownWidth::cut_off_scope : KnownWidth::cut_off_scope_lost;
   if (ground == Ground::own_voters)
     return leeway_->own_scopes() ? std::nullopt : std::optional(cut_off);
   if (read.scope != Scope::cluster && !leeway_->own_scopes() &&

@@ -82,9 +82,7 @@ TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
 using Seeds = testing::TestWithParam<std::tuple<uint32_t, uint64_t>>;
 
 // By feature level and seed, the start of the one failure that an open bug causes.
-const std::map<std::pair<uint32_t, uint64_t>, std::string_view> kOpenSeeds{
-    {{kOwnScopesLevel, 23}, "reads too wide with no fault in force"},
-};
+const std::map<std::pair<uint32_t, uint64_t>, std::string_view> kOpenSeeds{};
 
 TEST_P(Seeds, FailOnlyByOpenBugs) {
   SwarmOptions options{.seeds = 50, .jobs = 2};

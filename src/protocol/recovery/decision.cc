@@ -104,7 +104,8 @@ class Outlook {
   // bears it out, unless the era can go on, or someone can still read.
   Duration unsteered() const {
     const Watch& hosts = stall_->hosts;
-    if (!stall_->frames_lost || stall_->drifted || !hosts.listened || hosts.keeps_time || !hosts.readers.empty())
+    if (!stall_->frames_lost || stall_->drifted || !hosts.listened || hosts.keeps_time ||
+        !hosts.readers.empty())
       return stall_->waited;
     return std::max(stall_->waited, std::min(stall_->down_for, date_ - newest_));
   }

@@ -13,8 +13,12 @@ class ClusterSteerer final : private Mandate {
  public:
   // `adopted` is the newest frame that the majority held at the election. The quorum must outlive
   // this, and so must `roster`, which the server keeps up to date.
-  ClusterSteerer(ServerId self, Quorum& quorum, const std::shared_ptr<const Roster>& roster, Frame adopted, uint64_t seed, LocalTime now)
-      : quorum_(&quorum), roster_(&roster), epoch_(quorum.epoch()), steerer_(self, std::move(adopted), seed, now) {}
+  ClusterSteerer(ServerId self, Quorum& quorum, const std::shared_ptr<const Roster>& roster,
+                 Frame adopted, uint64_t seed, LocalTime now)
+      : quorum_(&quorum),
+        roster_(&roster),
+        epoch_(quorum.epoch()),
+        steerer_(self, std::move(adopted), seed, now) {}
 
   void on_reply(ServerId from, ProbeReply reply, LocalTime now) {
     steerer_.on_reply(from, std::move(reply), now);

@@ -5,6 +5,7 @@ exits 3, and the majority goes on without the change, so it is never made. Still
 clocks of one of that site's three servers jump back. The other two believe it alone. `control`
 cuts just before the command."""
 
+import subprocess
 import sys
 from time import sleep
 
@@ -37,4 +38,5 @@ def play(w):
 for _ in range(5):
     with Net([3, 2, 2], hosts=[3, 2, 0], burst=10) as net:
         play(net)
+    subprocess.run(["ip", "addr", "flush", "dev", "lo", "scope", "global"], check=True)
 no_scene("the cut never fell inside the change")
