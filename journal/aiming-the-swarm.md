@@ -12,11 +12,11 @@ To see whether they bite, we built the same draws into 0.5.0.
 | a change that is never saved | 7 | 3 of 12 |
 | a pause inside the hosts' vote | 8 | 1 of 14 |
 | a pause in an era's first round | 8 | 0 of 12 |
-| an unsaved change beside a lost one | 3 | ROW3 |
+| an unsaved change beside a lost one | 3 | none of about 50 by a lost change |
 
 The first versions caught only row 9. The command waits a second for silent seeds before it acts, the vote begins only after the election, and a steerer's round between near sites is too short to hit. So those links are now slowed first.
 
-On the fixed code the draws found a wrong answer at level 4 ([a scope's era by the cluster's date](bugs/README.md)), and that cut-off hosts still take their region from an unsaved roster.
+On the fixed code the draws found a wrong answer at level 4 (seed 101, a scope's era by the cluster's date), and that cut-off hosts still take their region from an unsaved roster.
 
 ## The judge
 
@@ -25,6 +25,7 @@ On the fixed code the draws found a wrong answer at level 4 ([a scope's era by t
 | `liar-in-a-pair` covers only hosts that take their time from that site. | stricter | It covered every site. |
 | Refused reads and longer routes have names of their own, and no longer pass as `cut-off-scope`. | stricter for scenario files | The name hid them. |
 | A scope's new era no longer excuses every read for 3 s. The old era's excess stays for that long instead. | both | Hosts can't have heard of the era within 10 ms. |
+| A jumped host's wrong reads must touch a window, in the cluster's scope. A restart of the agent or a second jump excuses them. | stricter | They were excused unchecked. |
 | Reads that only a restart of most servers excuses are counted. | neither | They were unseen. |
 | A freeze counts as a step of its length. | looser | The second exception allows half of that step. |
 | A step while a server is stopped or paused counts as a lost clock. | looser | The product now drops its time there. |

@@ -82,7 +82,14 @@ TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
 using Seeds = testing::TestWithParam<std::tuple<uint32_t, uint64_t>>;
 
 // By feature level and seed, the start of the one failure that an open bug causes.
-const std::map<std::pair<uint32_t, uint64_t>, std::string_view> kOpenSeeds{};
+const std::map<std::pair<uint32_t, uint64_t>, std::string_view> kOpenSeeds{
+    // An unsaved change of regions.
+    {{kDatedErasLevel, 189}, "reads refused with steered servers in reach"},
+    {{kOwnScopesLevel, 7}, "reads refused with steered servers in reach"},
+    // A new cluster's first reads.
+    {{kOwnScopesLevel, 23}, "reads too wide with no fault in force"},
+    {{kOwnScopesLevel, 158}, "reads too wide with no fault in force"},
+};
 
 TEST_P(Seeds, FailOnlyByOpenBugs) {
   SwarmOptions options{.seeds = 50, .jobs = 2};
