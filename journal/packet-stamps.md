@@ -26,6 +26,10 @@ unless the two corrections cancel, the samples show that some hard slew happened
 option can then take over. It does so for 64 s. A steady wall clock pays nothing for that, and it
 can only widen a bound.
 
+The third option alone would end the exposure (K36), and was tried for 0.6.0. In two runs each of `one-site.toml`, at 4% of its hosts for 10 s, the median half-width rose from 0.058 to 0.086 ms,
+and the headline from 0.10 to 0.15. That fails the scenario's limits of 0.07 and 0.125, so it was taken out again. No case on real programs can show the exposure, since none may slew
+the machine's clock. `WallHistory.AZigzagErrsByNoMoreThanItsOwnSize` does.
+
 Steps looked as if they needed a timerfd with `TFD_TIMER_CANCEL_ON_SET` in every thread. They don't:
 the two coarse clocks are updated together, so their difference changes at a step and at no other
 time, and costs two reads of 6 ns.

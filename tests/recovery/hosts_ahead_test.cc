@@ -29,16 +29,17 @@ class AfterACoveredStep : public testing::Test {
             .clock = ++last_host};
   }
   void add_hosts(int count, Duration lead, Duration half_width = 100us) {
-    for (int n = 0; n < count; ++n) hosts.add(next_host(lead, half_width), kNow, {});
+    for (int n = 0; n < count; ++n) hosts.add(next_host(lead, half_width), kNow, began);
   }
-  std::vector<OscillatorId> challenged(Duration lead) const {
-    const Challenge challenge = hosts.challenges(kNow.ticks).cluster();
-    return challenge.ceiling.is_below({.span = span_at(lead)}, kNow.ticks)
+  std::vector<OscillatorId> challenged(Duration lead, Duration after = 1s) const {
+    const Challenge challenge = hosts.challenges(kNow.ticks + after).cluster();
+    return challenge.ceiling.is_below({.span = span_at(lead + after)}, kNow.ticks + after)
                ? challenge.hosts
                : std::vector<OscillatorId>{};
   }
 
   HostsAhead hosts{PerScope<Ceiling>{{Ceiling{kClusterScope, kEra, {kNow.ticks, span_at(0ns)}}}}};
+  LocalTime began = kNow.ticks;
   OscillatorId last_host = 0;
 };
 
@@ -57,13 +58,35 @@ TEST_F(AfterACoveredStep, HostsThatCanWinAVoteKeepTheirSpans) {
   EXPECT_THAT(challenged(2ms), SizeIs(3));
 }
 
+TEST_F(AfterACoveredStep, WhoAsksFirstDoesNotDecide) {
+  add_hosts(1, 2ms);
+  add_hosts(1, 0ns);
+  EXPECT_THAT(challenged(2ms, 700ms), IsEmpty());
+  began -= 1s;
+  add_hosts(1, 2ms);
+  EXPECT_THAT(challenged(2ms, 2s), IsEmpty()) << "hosts that come late may be followed by more";
+  add_hosts(1, 0ns);
+  EXPECT_THAT(challenged(2ms, 50ms), IsEmpty());
+  EXPECT_THAT(challenged(2ms, 200ms), SizeIs(2));
+}
+
+TEST_F(AfterACoveredStep, AReplayTakesNoHostOutOfTheCount) {
+  add_hosts(1, 0ns);
+  add_hosts(3, 2ms);
+  --last_host;
+  Handback replay = next_host(-1s);
+  replay.echo_replied.reset();
+  hosts.add(replay, kNow, began);
+  EXPECT_THAT(challenged(2ms), IsEmpty());
+}
+
 TEST_F(AfterACoveredStep, AWideHostALateRequestAndAHostThatIsBehindChallengeNobody) {
   add_hosts(1, 2ms);
   add_hosts(1, 0ns, 2ms);
   add_hosts(1, -5ms);
   Handback undated = next_host(0ns);
   undated.echo_replied.reset();
-  hosts.add(undated, kNow, {});
+  hosts.add(undated, kNow, began);
   EXPECT_THAT(challenged(2ms), IsEmpty());
 }
 

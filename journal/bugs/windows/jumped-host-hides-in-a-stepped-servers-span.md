@@ -14,10 +14,14 @@ A challenged host drops its span, takes the servers', which holds both sides, an
 
 | | before | after |
 | --- | --- | --- |
-| this case: how long the host is wrong | over 11 s | 0.73 s |
+| this case: how long the host is wrong | over 11 s | 0.61 s |
 | 1,200 drawn scenarios of this kind, with 3 to 6 hosts, at levels 3 and 4: those that fail | 64 | 0 |
 
 **Cost.** In the second run, the sound host widens to the servers' span, and reports a window though its reads were right. That takes hosts that were frozen with the servers, and whose wall clocks are not set within about 0.7 s.
+
+**Our first form caused a bug.** We then drew true freezes of the servers and one host, whose wall clock stays unset, beside three to seven sound hosts. In 191 of 600, a sound host was challenged and widened. No span was wrong.
+The server had judged before it heard the third sound host, or a replayed request had taken one out of the count. So a host now stays counted as ahead, and a lone host that kept step counts only once no new host has come for 0.8 s,
+or longer if hosts come late. A fixed wait of 1.6 s missed jumps of under a millisecond, since the server had stopped asking hosts by then. Now 4 of 1,200 such runs have a half-width that leaps. All have just three sound hosts, and we did not trace them.
 
 **What stays open.** If every host jumps, none contradicts. That run is the same as a freeze of the servers alone, after which hosts are promised not to widen. In the case, the error lasts until drift covers it.
 Agents and servers of 0.5.0 act as before.

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
-#include "protocol/recovery/handbacks.h"
+#include "common/time/wall_steps.h"
+#include "protocol/cluster/silence.h"
 
 namespace sc {
 namespace {
 
 constexpr size_t kMostHosts = 64;
+constexpr Duration kPoll = Settings{}.host_poll;
 
 }  // namespace
 
@@ -26,7 +28,15 @@ void HostsAhead::add(const Handback& handback, const Instant& now, LocalTime not
         !plausible(time.echo_latest) ||
         (hosts.size() == kMostHosts && !hosts.contains(handback.clock)))
       continue;
-    Host& host = hosts[handback.clock] = {own.is_below(time, received)};
+    if (!hosts.contains(handback.clock)) {
+      // One that comes late shows that hosts poll slowly, or have backed off.
+      const Duration wait =
+          std::clamp(2 * (now.ticks - not_before), kLongestRetry, kLongestSilence);
+      most_heard_ = std::min(most_heard_, now.ticks + kPoll / 2);
+      all_heard_ = now.ticks + wait + kPoll;
+    }
+    Host& host = hosts[handback.clock];
+    host = {host.ahead || own.is_below(time, received)};
     if (host.ahead || !echoes(handback, now, not_before)) continue;
     const Estimate theirs = estimate_from(handback, scope);
     if (theirs.span.latest >= own.time.at(received, own.era.rates()).earliest)
@@ -34,10 +44,14 @@ void HostsAhead::add(const Handback& handback, const Instant& now, LocalTime not
   }
 }
 
+void HostsAhead::on_pause(Duration length, LocalTime now) {
+  if (length > kLongestAbsence) most_heard_ = all_heard_ = now + kLongestSilence;
+}
+
 PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
   PerScope<Challenge> all;
   for (const Scope scope : kScopes) {
-    if (hosts_[scope].empty()) continue;
+    if (now < most_heard_ || hosts_[scope].empty()) continue;
     Challenge challenge{uncovered_[scope]};
     const Rates rates = challenge.ceiling.era.rates();
     std::vector<ClusterTime> edges;
@@ -46,7 +60,8 @@ PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
       if (host.in_step) edges.push_back(host.in_step->at(now, rates).latest);
     }
     const size_t ahead = challenge.hosts.size();
-    const size_t needed = ahead < kEnoughHosts ? 1 : ahead;
+    const size_t needed =
+        ahead < kEnoughHosts && now >= all_heard_ ? 1 : std::max<size_t>(ahead, 2);
     if (ahead == 0 || edges.size() < needed) continue;
     std::ranges::sort(edges);
     Estimate& time = challenge.ceiling.time;

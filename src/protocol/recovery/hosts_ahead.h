@@ -11,7 +11,7 @@
 
 #include <map>
 
-#include "protocol/sync/service.h"
+#include "protocol/recovery/handbacks.h"
 
 namespace sc {
 
@@ -22,18 +22,23 @@ class HostsAhead {
   explicit HostsAhead(const PerScope<Ceiling>& uncovered) : uncovered_(uncovered) {}
 
   bool in_use() const;
-  // As Handbacks::add.
+  // These two as in Handbacks.
   void add(const Handback& handback, const Instant& now, LocalTime not_before);
+  void on_pause(Duration length, LocalTime now);
   PerScope<Challenge> challenges(LocalTime now) const;
 
  private:
   struct Host {
-    bool ahead = false;
+    bool ahead = false;               // in any request, since a late one hides that
     std::optional<Estimate> in_step;  // its span, if that overlaps the server's from before
   };
 
   PerScope<Ceiling> uncovered_;
   PerScope<std::map<OscillatorId, Host>> hosts_;
+  // Who asks first must not decide. Several hosts that kept step count from the first of these, and
+  // one from the second.
+  LocalTime most_heard_ = kNever;
+  LocalTime all_heard_ = kNever;
 };
 
 }  // namespace sc

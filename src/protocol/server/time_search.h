@@ -31,7 +31,10 @@ class TimeSearch {
   HostsAhead before_covering(const TimeState& state, LocalTime now) const;
   void after_covering(HostsAhead ahead) { ahead_ = std::move(ahead); }
   PerScope<Challenge> challenges(LocalTime now) const { return ahead_.challenges(now); }
-  void on_pause(Duration length, LocalTime now) { handbacks_.on_pause(length, now); }
+  void on_pause(Duration length, LocalTime now) {
+    handbacks_.on_pause(length, now);
+    ahead_.on_pause(length, now);
+  }
   // Once a round. `awaits_pin`: it is an anchor, and has yet to be pinned. False if the hosts show
   // that its own time is wrong.
   [[nodiscard]] bool count_votes(TimeState& state, const PerScope<Handbacks::Backing>& backing,
