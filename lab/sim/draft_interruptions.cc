@@ -9,9 +9,6 @@
 namespace sc::lab {
 namespace {
 
-// From the start of all servers until they begin to count the hosts' votes.
-constexpr double kElectionSeconds = 0.6;
-
 // Servers and hosts are numbered in the order of their sites.
 std::string numbered(char kind, int first, int last) {
   std::vector<std::string> names;
@@ -119,7 +116,8 @@ class Interruption : Incident {
   // A minority of the hosts has jumped alike while the servers were off, and votes first. The
   // others ask in time, but like a virtual machine, the paused servers lose their packets.
   double inside_a_count_of_hosts() {
-    const double others_ask = 0.5 + kElectionSeconds + dice_.between(0.25, 0.65);
+    // The first count can end 0.95 s after the start.
+    const double others_ask = 0.5 + dice_.between(0.7, 0.94);
     reboot(0, 0.5, aim("all-servers"));
     add(0.2, -1, "jump",
         fmt::format("{}clock = \"all\"\nby_ms = {}\n", hosts(1, 3),

@@ -1,6 +1,9 @@
 #pragma once
 
 // Holds one host to the promise that its wrong reads touch a doubtful window.
+//
+// It asks for less than is promised. It goes by the gap between a read and the servers' spans, and
+// not by the jump, so it misses jumps of up to three times the sum of the half-widths.
 
 #include <optional>
 #include <vector>
@@ -16,7 +19,8 @@ class WindowCheck {
   void on_exposed_read(const Span& read, const Span& servers);
   // As often as it changes.
   void on_window(const Span& window);
-  // After an event that leaves no trace of them, as docs/clocks.md lists.
+  // After another jump, which may hide the last. Also after a new agent or era: a real daemon then
+  // lists a window by itself, and is not simulated.
   void excuse_reads() { wrong_.clear(); }
   // Once the host has synced again: the error of a read that needed a window, and touches none.
   std::optional<Duration> conclude();
