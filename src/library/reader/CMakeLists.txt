@@ -55,6 +55,7 @@ add_custom_command(TARGET spanclock_whole POST_BUILD VERBATIM
   COMMAND ${CMAKE_OBJCOPY} --wildcard --weaken-symbol=_Z* spanclock.o  # unique ones can't be hidden
   COMMAND ${CMAKE_OBJCOPY} --strip-debug --wildcard --keep-global-symbol=spanclock_* spanclock.o
   COMMAND ${CMAKE_OBJCOPY} --redefine-sym=sc_programs_find_fde=_Unwind_Find_FDE spanclock.o
+  COMMAND ${CMAKE_OBJCOPY} --remove-section=.note.stapsdt spanclock.o  # gold trips over probes
   COMMAND ${CMAKE_AR} rcs libspanclock.a spanclock.o)
 add_library(spanclock_carried INTERFACE)
 add_dependencies(spanclock_carried spanclock_whole)
