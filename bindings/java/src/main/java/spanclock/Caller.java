@@ -2,6 +2,7 @@ package spanclock;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 
@@ -19,8 +20,12 @@ final class Caller {
   private static final int RESULT_BYTES = 144;
 
   private static final AtomicReference<Caller> NEWEST = new AtomicReference<>();
-  /** The one that a thread had last, so that threads seldom meet at one. */
-  private static final ThreadLocal<Caller[]> LAST = ThreadLocal.withInitial(() -> new Caller[1]);
+  /**
+   * The one that a thread had last, so that threads seldom meet at one. It is held weakly, or a
+   * pool's thread would keep the class loader.
+   */
+  private static final ThreadLocal<WeakReference<?>[]> LAST =
+      ThreadLocal.withInitial(() -> new WeakReference<?>[1]);
   private static final VarHandle USES;
 
   static {
@@ -39,6 +44,7 @@ final class Caller {
 
   Scratch out = new Scratch(RESULT_BYTES);
   private final Caller older;
+  private final WeakReference<Caller> weakly = new WeakReference<>(this);
 
   private Caller(Caller older) {
     this.older = older;
@@ -51,12 +57,16 @@ final class Caller {
 
   /** Once it has marked one, it calls nothing more. */
   static Caller take(long handle) {
-    Caller[] last = LAST.get();
-    if (last[0] != null && USES.compareAndSet(last[0], FREE, handle)) return last[0];
+    WeakReference<?>[] last = LAST.get();
+    Caller usual = last[0] == null ? null : (Caller) last[0].get();
+    if (usual != null && USES.compareAndSet(usual, FREE, handle)) return usual;
     while (true) {
       Caller newest = NEWEST.get();
       for (Caller caller = newest; caller != null; caller = caller.older) {
-        if (caller.uses == FREE && USES.compareAndSet(caller, FREE, handle)) return last[0] = caller;
+        if (caller.uses == FREE && USES.compareAndSet(caller, FREE, handle)) {
+          last[0] = caller.weakly;
+          return caller;
+        }
       }
       NEWEST.compareAndSet(newest, new Caller(newest));
     }

@@ -2,6 +2,8 @@ package spanclock;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URL;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -35,9 +37,12 @@ final class Loader {
    * properties keep the copies' names, and a class loader takes over one whose own has gone.
    */
   private static void loadCarried() throws IOException {
+    URL carried = Loader.class.getResource("/libspanclock_jni.so");
+    if (carried == null) throw new IOException("the jar has no libspanclock_jni.so");
+    URLConnection connection = carried.openConnection();
+    connection.setUseCaches(false); // another class loader may close the cached jar
     byte[] library;
-    try (InputStream bytes = Loader.class.getResourceAsStream("/libspanclock_jni.so")) {
-      if (bytes == null) throw new IOException("the jar has no libspanclock_jni.so");
+    try (InputStream bytes = connection.getInputStream()) {
       library = bytes.readAllBytes();
     }
     String copies = "spanclock.native." + UUID.nameUUIDFromBytes(library) + ".";
