@@ -94,6 +94,26 @@ TEST(Scopes, AHostThatStaysAtHomeGetsTheRegionThatItsServersLack) {
   EXPECT_LT(world.width(Scope::region), 1ms + kHealthyWidth);
 }
 
+TEST(Scopes, ADeadContactDoesNotHideTheRegionsOtherSite) {
+  Regions world("a");
+  world.change_settings([](Settings& settings) { settings.feature_level = kOwnScopesLevel; });
+  for (size_t n = 0; n < 3; ++n) world.servers[n].lacks[Scope::region] = true;
+  world.servers[3].up = false;
+  world.run(10s);
+  for (const FakeHost& host : world.hosts)
+    EXPECT_LT(world.span(host, Scope::region).value().half_width(), 1ms + kHealthyWidth);
+}
+
+TEST(Scopes, ALiarAtHomeIsOutvotedWhileTheHostIsAway) {
+  Regions world("a");
+  for (size_t n = 0; n < 3; ++n) world.servers[n].last_frame = world.truth();
+  world.run(3s);
+  world.servers[0].error = 1s;
+  EXPECT_EQ(world.run(20s).wrong, 0);
+  for (const FakeHost& host : world.hosts)
+    EXPECT_LT(world.span(host, Scope::site).value().half_width(), 1ms);
+}
+
 TEST(Scopes, ALiarInTheThirdSiteIsOutvoted) {
   FarRegion world;
   world.servers[3].error = world.servers[6].error = 30ms;

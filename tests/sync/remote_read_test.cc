@@ -491,6 +491,17 @@ TEST_F(FramelessHome, AReadWhoseTimeIsUpEndsWithTheWideSpan) {
   EXPECT_EQ(silences, 0);
 }
 
+TEST_F(Remote, ARegionThatHomeLacksIsSoughtAtOnce) {
+  roster = roster_of({{"a", 2}, {"b", 2}, {"c", 2}});
+  roster->settings.regions = {{"east", {"a", "c"}}};
+  alter = [](Service& service) {
+    if (service.site == id_of("a")) service.times[Scope::region].estimate.reset();
+  };
+  open("a", {0}, "east");
+  EXPECT_TRUE(read());
+  EXPECT_LE(silences, 1);
+}
+
 TEST_F(Remote, ACopyLagsOneThatHasHeardOfAChange) {
   read();
   const RemoteRead copy = reader;

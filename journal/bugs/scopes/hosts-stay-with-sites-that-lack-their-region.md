@@ -12,4 +12,10 @@ Found by the tester of hosts and scopes, and by the one who sorted the swarm's f
 
 **Rule.** A host that lacks its region takes it from any site that gives it, with no contest, beside the site that it uses. [The decision](../../a-third-site-for-the-region.md) has the options and the cost.
 
+Trying to break the first version showed three more forms, each now with a test:
+
+- A host that stayed at home sought its region only among the first contacts, so one dead server hid it. It now asks all that haven't shown themselves to be outside.
+- A remote read outwaited a takeover for 1 s, as an agent does. It now looks at once.
+- A host that was away asked two of its own servers, one of them always the same. If that one lied, its site's scope widened for good. After a split it now asks a third.
+
 **Tests.** Those cases, and the `Scopes` tests with `FarRegion` in tests/agent/scopes_test.cc.

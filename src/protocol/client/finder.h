@@ -59,6 +59,9 @@ class Finder {
   }
   // Has the next round ask every contact, unless the host's own site does well in this one.
   void search_now() { search_all_ = search_next_ = true; }
+  // How long a host that stays at home may lack its region before it looks elsewhere. With nothing,
+  // it never looks. By default it outwaits a takeover.
+  void seek_region_after(std::optional<Duration> wait) { seek_region_after_ = wait; }
   // Whether a contact has yet to answer, or a site that it has taken to give time.
   bool awaits_offers() const;
 
@@ -150,6 +153,7 @@ class Finder {
   uint64_t wanting_nonce_ = 0;
   LocalTime inquired_at_;
   std::optional<LocalTime> region_lacked_since_;
+  std::optional<Duration> seek_region_after_ = kMissedFrames;
   // Whole widths of the spans that sites give this host: their servers' own, the round trip and the
   // pace's drift.
   Duration to_beat_ = kLargestDuration;  // for the host to move
@@ -160,6 +164,7 @@ class Finder {
   uint32_t asked_for_frames_ = 0;  // contacts, since the servers in use last had any
   bool is_away_ = false;
   bool away_in_region_ = false;
+  bool home_split_ = false;  // its servers disagreed in the last round, while the host was away
   bool readable_ = false;    // the host's own span, as the round began
   bool home_stale_ = false;  // a server has a newer directory
   bool away_stale_ = false;

@@ -74,16 +74,18 @@ void Scouts::review(std::span<const Source> in_use, Duration width, size_t most,
   ask(most, due, now, random, out);
 }
 
-// A directory names the region's contacts first, but doesn't say how many they are. Nor does an
-// answer without the region's time show that its server is outside it.
+// The first contact is in the region if any is, though it may have had no time there when asked.
 void Scouts::seek_region(std::span<const Source> in_use, LocalTime now, Random& random,
                          std::vector<Inquiry>& out) {
-  const auto outsider = std::ranges::find(contacts_, std::optional{false}, &Contact::in_region);
   const auto due = [&](const Contact& contact) {
-    return (contact.in_region.value_or(false) || &contact <= std::to_address(outsider)) &&
+    return (contact.may_be_in_region || &contact == contacts_.data()) &&
            contact.rested >= kIfBetter && !is_among(contact, in_use);
   };
   ask(1, due, now, random, out);
+}
+
+void Scouts::forget_regions() {
+  for (Contact& contact : contacts_) contact.may_be_in_region = true;
 }
 
 bool Scouts::awaits_replies() const { return std::ranges::any_of(contacts_, &Contact::awaited); }

@@ -27,7 +27,7 @@ struct Contact {
   ServerId first = 0;                 // who gave that, while a second is awaited
   uint8_t rested = UINT8_MAX;         // rounds since it was asked
   uint8_t patience = 0;               // rounds until it is asked again, while a site is in use
-  std::optional<bool> in_region;      // whether it gave the host's, when it last gave time
+  bool may_be_in_region = true;       // unless its last time lacked the host's region
   bool repeated = false;              // its request, so the answer may look slower than it was
   enum class State : uint8_t { unanswered, timeless, answered } state = State::unanswered;
 
@@ -48,6 +48,7 @@ class Scouts {
   // One that may be in the host's region, and is not among the servers `in_use`.
   void seek_region(std::span<const Source> in_use, LocalTime now, Random& random,
                    std::vector<Inquiry>& out);
+  void forget_regions();
   // Those whose offer is unknown or in doubt are asked afresh, and at once.
   void retry_silent();
   // Whether a site other than that of the servers `in_use` may yet offer better.
