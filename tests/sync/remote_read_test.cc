@@ -235,6 +235,34 @@ TEST_F(Remote, AServerThatLacksASavedChangeIsNotBelieved) {
   EXPECT_LT(width(), 1ms);
 }
 
+TEST_F(Remote, NorIsOneThatHasMadeMoreChangesOfItsOwnUnlessItWasRecovered) {
+  changes = {4, 4, 7};
+  EXPECT_TRUE(read());
+  changes = {9, 9, 1000};
+  const auto resume = [&](uint64_t from, Epoch forced_in) {
+    alter = [=](Service& service) { service.forks = {{{{1000, from}}}, forced_in}; };
+  };
+  resume(3, 0);
+  EXPECT_FALSE(read());
+  const RemoteRead before = reader;
+  resume(3, 1000);
+  EXPECT_TRUE(read());
+  reader = before;
+  resume(4, 0);
+  EXPECT_TRUE(read()) << "these only rebooted";
+}
+
+TEST_F(Remote, AChangeThatServersMakeBeforeTheyHaveTimeAgainMakesThemNoStrays) {
+  changes = {4, 4, 7};
+  EXPECT_TRUE(read());
+  changes = {5, 5, 1000};
+  alter = [](Service& service) { service.forks = {{{{1000, 4}}}}; };
+  timeless = {0, 1, 2, 3};
+  EXPECT_FALSE(read());
+  timeless = {};
+  EXPECT_TRUE(read());
+}
+
 TEST_F(Remote, AStraySeedDoesNotCaptureANewHandle) {
   make_a_stray();
   for (int n = 0; n < 20; ++n) {

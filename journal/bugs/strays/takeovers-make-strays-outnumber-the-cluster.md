@@ -15,6 +15,6 @@ A host that heard them took the cluster, with its twelve changes, for the strays
 
 **Cost.** A command that changes nothing, or that is refused for the state of the cluster, waits for one more fsync. A server of 0.5.0 doesn't keep the reservation, so while one is a member, changes may be numbered as in that release.
 
-**What is left.** As in 0.5.0, a host can't tell strays that have made as many changes as the cluster.
+Strays that really make more changes are [another bug](changes-make-strays-outnumber-the-cluster.md).
 
 **Tests.** `takeovers_make_strays_outnumber_the_cluster`; `NumberOfAChange` and `UnsavedChange` in tests/quorum/identity_test.cc.

@@ -50,6 +50,9 @@ struct HostMemory {
   bool own_scopes = false;    // as in Service
   ScopeServers home_servers;  // as in the last directory that was taken from no stray
 
+  bool heard_together() const {
+    return saved_changes == heard.changes && era_changes >= saved_changes;
+  }
   bool operator==(const HostMemory&) const = default;
   void fields(auto& visit) { visit(heard, saved_changes, era, era_changes, disproved); }
 };
