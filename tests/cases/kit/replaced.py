@@ -43,4 +43,7 @@ def judge_a_host_that_meets_strays(takeovers: int, changes: int) -> None:
         w.cuts = {pair for pair in w.cuts if w.number("h1") not in pair}
         time.sleep(20)
         widths = {who: round((high - low) / 2e6, 2) for _, _, low, high, who in list(w.reads)}
-        verdict(widths["h1"] > 2, f"20 s after h1 reaches the strays, the half-widths are {widths} ms")
+        if widths["h1"] > 2:
+            until(lambda: max(widths["h2"], widths["h3"]) < 1, 0.1, f"all are wide: {widths}")
+        said = f"20 s after h1 reaches the strays, the half-widths are {widths} ms"
+        verdict(widths["h1"] > 2, said)
