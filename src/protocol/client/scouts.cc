@@ -88,6 +88,10 @@ void Scouts::forget_regions() {
   for (Contact& contact : contacts_) contact.may_be_in_region = true;
 }
 
+void Scouts::forget_offers() {
+  for (Contact& contact : contacts_) contact = {contact.address};
+}
+
 bool Scouts::awaits_replies() const { return std::ranges::any_of(contacts_, &Contact::awaited); }
 
 void Scouts::retry_silent() {
