@@ -425,6 +425,24 @@ TEST_F(StaleSeed, DelaysOnlyOneReadOfAReaderThatIsCutOffToo) {
   EXPECT_EQ(silences, 0);
 }
 
+TEST_F(StaleSeed, AReaderThatWasIdleWaitsForTheSilentAgain) {
+  cut_off = {1, 2, 3};
+  EXPECT_TRUE(read());
+  time += 2s;
+  EXPECT_TRUE(read());
+  EXPECT_GT(silences, 0);
+}
+
+TEST_F(Remote, DeadSeedsDelayNoRareReadOfAClusterOfOne) {
+  roster = roster_of({{"a", 1}});
+  down = {1, 2};
+  open("a", {0, 1, 2});
+  EXPECT_TRUE(read());
+  time += 2s;
+  EXPECT_TRUE(read());
+  EXPECT_EQ(silences, 0);
+}
+
 TEST_F(StaleSeed, WaitsAgainForServersWhoseRepliesCameBetweenReads) {
   cut_off = {1, 2, 3};
   EXPECT_TRUE(read());

@@ -191,7 +191,7 @@ void Trust::compare(const Directory& directory, std::span<const Address> seeds) 
   check_ready();
 }
 
-void Trust::canvass(std::span<const Address> servers) {
+void Trust::canvass(std::span<const Address> servers, size_t members) {
   std::erase_if(strangers_, [&](const Stranger& one) {
     return one.listed && std::ranges::count(servers, one.address()) == 0;
   });
@@ -207,8 +207,14 @@ void Trust::canvass(std::span<const Address> servers) {
     stranger.canvassed = true;
   }
   vouchers_.clear();
+  electorate_ = members == 0 ? strangers_.size() : std::min(members, strangers_.size());
   tries_ = 0;
   ready_ = false;
+}
+
+void Trust::doubt_silences() {
+  silences_doubted_ = true;
+  if (!ready_ && std::ranges::any_of(strangers_, &Stranger::canvassed)) tries_ = 0;
 }
 
 bool Trust::admits_credit(const Declarations& credit, bool listens) {
@@ -220,7 +226,7 @@ bool Trust::admits_credit(const Declarations& credit, bool listens) {
 // Any majority has a server that holds the first change which the reader has missed.
 void Trust::count_voucher(ServerId server) {
   if (!has(vouchers_, server)) vouchers_.push_back(server);
-  if (2 * vouchers_.size() <= strangers_.size()) return;
+  if (2 * vouchers_.size() <= electorate_) return;
   for (Stranger& stranger : strangers_) stranger.canvassed = false;
 }
 
@@ -229,7 +235,9 @@ void Trust::hear_late(uint64_t nonce) {
 }
 
 void Trust::check_ready() {
-  const auto done = [](const Stranger& one) { return !one.owes_an_answer() || one.silent; };
+  const auto done = [this](const Stranger& one) {
+    return !one.owes_an_answer() || (one.silent && !(one.canvassed && silences_doubted_));
+  };
   ready_ = ready_ || (compared_ && std::ranges::all_of(strangers_, done));
 }
 
@@ -251,6 +259,7 @@ std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
     return {next.inquiry};
   }
   ready_ = ++tries_ > kTries;
+  if (ready_) silences_doubted_ = false;
   for (Stranger& stranger : strangers_) {
     if (ready_) stranger.silent = stranger.owes_an_answer();
     if (!stranger.owes_an_answer() || ready_) continue;

@@ -108,8 +108,11 @@ class Trust {
   // For a reader that has not been listening.
   void doubt_roster() { vouched_ = canvassed_ = false; }
   // Holds time back until these have had their say, or most of them have answered with a steerer.
-  // It doesn't wait for those that were silent the last time.
-  void canvass(std::span<const Address> servers);
+  // It doesn't wait for those that were silent the last time. The cluster has so many `members`,
+  // if that isn't 0, and so any further addresses are old seeds.
+  void canvass(std::span<const Address> servers, size_t members = 0);
+  // For a reader that has asked nobody for a while: a canvass waits for the silent again.
+  void doubt_silences();
   // A reply of any age shows that its server is silent no longer.
   void hear_late(uint64_t nonce);
 
@@ -185,6 +188,7 @@ class Trust {
   std::vector<Floor> floors_;
   std::vector<Stranger> strangers_;
   std::vector<ServerId> vouchers_;  // they have answered the last canvass, and have a steerer
+  size_t electorate_ = 0;           // most of so many end it
   uint32_t listed_servers_ = 0;     // of its site, by the directory of that which is in use
   std::vector<Layout> layouts_;  // as directories have shown them, the last that was of use first
   uint32_t revision_ = 0;
@@ -193,6 +197,7 @@ class Trust {
   bool compared_ = false;
   bool vouched_ = false;
   bool canvassed_ = false;
+  bool silences_doubted_ = false;
   bool stray_voted_ = false;  // since `confirmed_`
 };
 

@@ -108,6 +108,7 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
     (favoured ? in_region : directory.contacts).push_back(address(entries[0]));
     if (entries.size() > 1) reserves.push_back(address(entries[1]));
   }
+  directory.members = static_cast<uint16_t>(roster_->members.size());
   directory.site_known =
       roster_->members_in(hosts_site) > 0 || names_site(roster_->settings, hosts_site);
   auto& contacts = directory.contacts;
