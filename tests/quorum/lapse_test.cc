@@ -25,6 +25,18 @@ class Ordered : public Story {
 
 TEST(Order, IsObeyedJustAfterItsLastRequest) { EXPECT_TRUE(Ordered().obeys()); }
 
+TEST(Order, IsObeyedOnlyOnceItsCommandHasShownThatItStillRuns) {
+  Story world({.members = 3});
+  for (const Index n : {0, 1}) world.kill(n);
+  world.run(1s);
+  AskRecover order{.ticket = offer_of(world, 2).ticket, .challenge = 0};
+  const auto asked = std::get<Outcome>(call(world, 2, {order}));
+  EXPECT_THAT(asked, kPending);
+  EXPECT_EQ(world.takeovers(), 0);
+  order.challenge = asked.challenge;
+  EXPECT_THAT(std::get<Outcome>(call(world, 2, {order})), kDone);
+}
+
 TEST(Order, LapsesAtAPauseThatTheTimelineDoesNotShow) {
   Ordered world;
   world.quorum(2).on_pause(20s, LocalTime{});

@@ -11,7 +11,7 @@ import sys
 import time
 from time import sleep
 
-from net import Net, until, verdict
+from net import Net, raw, until, verdict
 from ordering import Recover, no_scene
 
 with Net([3], hosts=3, burst=5, drift=0.3, spares={"a4": "a"}) as w:
@@ -25,6 +25,7 @@ with Net([3], hosts=3, burst=5, drift=0.3, spares={"a4": "a"}) as w:
         command = Recover(w, timeout=5)
         sleep(0.3)
         w.sig(signal.SIGSTOP, "a1")
+        stopped = raw()
         code = command.exit_code()
     ended = time.monotonic()
     if code != 3 or "operator's order" in (w.D / "a1.log").read_text():
@@ -39,9 +40,13 @@ with Net([3], hosts=3, burst=5, drift=0.3, spares={"a4": "a"}) as w:
     sleep(max(0, ended + 20 - time.monotonic()))
     if "at-once" in sys.argv:
         w.heal()
+    if lost := raw() - stopped if "frozen" in sys.argv else 0:
+        w.jump("a1", -lost, -lost, -lost)
     w.sig(signal.SIGCONT, "a1")
     late = time.monotonic() - ended
     sleep(0.5)
+    if lost:
+        w.jump("a1", wall=lost)
     w.heal()
     sleep(6)
     status = w.status()
