@@ -410,6 +410,52 @@ TEST_F(Remote, TheOnlyServerOfAClusterTakesOneRequest) {
   EXPECT_EQ(requests, 1);
 }
 
+TEST_F(StaleSeed, EndsNoWaitForTheOthersByClaimingASteerer) {
+  alter = [](Service& service) { service.era.id = 5; };
+  cut_off = {1, 2, 3};
+  EXPECT_TRUE(read());
+  EXPECT_GT(silences, 3);
+}
+
+TEST_F(StaleSeed, DeniesAScopeOnlyAfterAWaitForTheOthers) {
+  stray_roster->settings.unmasked_sites = {};
+  cut_off = {1, 2, 3};
+  open("a", {0}, "north");
+  EXPECT_FALSE(read());
+  EXPECT_TRUE(reader.lacks_scope());
+  EXPECT_GT(silences, 3);
+}
+
+TEST_F(Remote, TwoServersOfAnUnmaskedSiteNeedNoOtherSite) {
+  roster->settings.unmasked_sites = {"a", "b"};
+  down = {1, 2};
+  EXPECT_TRUE(read().value().unmasked);
+  down = {};
+  for (int n = 0; n < 3; ++n) read();
+  requests = 0;
+  EXPECT_FALSE(read().value().unmasked);
+  EXPECT_EQ(requests, 2);
+}
+
+TEST_F(Remote, ServersThatAnswerAfterEachReadHasEndedAreNotSilent) {
+  roster = roster_of({{"a", 1}, {"b", 2}});
+  open("a");
+  EXPECT_TRUE(read());
+  for (int n = 0; n < 10; ++n) {
+    time += 100ms;
+    std::vector<Outgoing> out;
+    reader.start(++entropy, now(), out);
+    cut_off = {1, 2};
+    for (size_t sent = 0; sent < out.size(); ++sent) exchange(Outgoing{out[sent]}, out);
+    EXPECT_FALSE(reader.result());
+    const RemoteRead ended = reader;
+    cut_off = {};
+    for (const Outgoing& request : std::exchange(out, {})) exchange(request, out);
+    reader = ended;
+    for (const Bytes& reply : std::exchange(replies, {})) reader.on_late_packet(reply);
+  }
+}
+
 TEST_F(StaleSeed, DeniesNoScopeWhileOthersAnswer) {
   roster->settings.regions = {{"north", {"a", "b"}}};
   stray_roster->settings.unmasked_sites = {};

@@ -9,4 +9,4 @@ Found by a tester of the clients, a model. A handle read while it was cut off wi
 **Cost.** While most servers are silent, each such read that rests on one server, or on a floor that nobody vouches for, waits about 0.3 s. With a shorter timeout it fails.
 Dead seeds must not count as silent servers, or a cluster that has shrunk would always pay that. So a directory now says how many members there are.
 
-**Tests.** `healed_remote_handle_believes_one_server`; `StaleSeed.AReaderThatWasIdleWaitsForTheSilentAgain` and `Remote.DeadSeedsDelayNoRareReadOfAClusterOfOne`.
+**Tests.** `healed_remote_handle_believes_one_server`, and another tester's `remote_handle_skips_servers_that_were_once_silent`; `StaleSeed.AReaderThatWasIdleWaitsForTheSilentAgain` and `Remote.DeadSeedsDelayNoRareReadOfAClusterOfOne`.

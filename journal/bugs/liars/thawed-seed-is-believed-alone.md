@@ -10,7 +10,7 @@ majority holds the first change that the reader has missed. Otherwise it ends on
 The tester proposed this only for a site that lists several servers. That leaves a site of one, whose server misses the withdrawal in the same way.
 One second server would not do either: two may be frozen together.
 
-**Cost.** Only in unmasked sites, and none in a cluster of one server. Each remote read there takes one more round trip, to the nearest majority of the servers that it knows, which may be in other sites.
+**Cost.** Only in unmasked sites, and none in a cluster of one server. Each remote read there [that only one server answers](unmasked-remote-reads-wait-for-far-sites.md) takes one more round trip, to the nearest majority of the servers that it knows, which may be in other sites.
 Its timeout must allow for that. If most are silent, one read in a minute waits about 0.3 s. A floor that no server with a steerer has vouched for now waits for the same majority.
 
 **What is left.** A directory names two servers of each other site, so in a large cluster most of the known ones are no majority. All of them would have to have missed the change, and not noticed.

@@ -254,6 +254,7 @@ std::optional<Agreed> Ballot::result(SiteId site) const {
   auto cast = votes(site);
   const auto count = std::ranges::distance(cast);
   if (std::cmp_less(count, edition(site).sources_needed())) return std::nullopt;
+  if (reading_ && count == 1 && !trust_.believes_one()) return std::nullopt;
   News second;
   for (const Scope scope : kScopes) {
     std::array<Estimate, 2 * kListedServers> times;  // those listed, and those that stayed

@@ -218,7 +218,7 @@ void Trust::doubt_silences() {
 }
 
 bool Trust::admits_credit(const Declarations& credit, bool listens) {
-  if (credit.unmasked ? !canvassed_ : credit.floor > 0ns && !vouched()) return false;
+  if (credit.unmasked && listens ? !canvassed_ : credit.floor > 0ns && !vouched()) return false;
   canvassed_ |= listens && vouched_;
   return true;
 }
@@ -232,6 +232,13 @@ void Trust::count_voucher(ServerId server) {
 
 void Trust::hear_late(uint64_t nonce) {
   for (Stranger& stranger : strangers_) stranger.silent &= stranger.inquiry.nonce != nonce;
+  // Tries must not add up to a silence, over reads that are too short for the answers.
+  const auto late = [&](const Stranger& one) {
+    return one.canvassed && one.inquiry.nonce == nonce;
+  };
+  if (ready_ || std::ranges::none_of(strangers_, late)) return;
+  for (Stranger& stranger : strangers_) stranger.canvassed = false;
+  check_ready();
 }
 
 void Trust::check_ready() {

@@ -105,6 +105,7 @@ class Trust {
 
   // Rule 5: a server that has a steerer has replied, or all have been asked.
   bool vouched() const { return vouched_ || canvassed_; }
+  bool canvassed() const { return canvassed_; }
   // For a reader that has not been listening.
   void doubt_roster() { vouched_ = canvassed_ = false; }
   // Holds time back until these have had their say, or most of them have answered with a steerer.
@@ -113,7 +114,7 @@ class Trust {
   void canvass(std::span<const Address> servers, size_t members = 0);
   // For a reader that has asked nobody for a while: a canvass waits for the silent again.
   void doubt_silences();
-  // A reply of any age shows that its server is silent no longer.
+  // Between reads. A reply of any age shows that its server is not silent.
   void hear_late(uint64_t nonce);
 
   // Answers have caught the host's clocks at a fault, which may explain the beats that are on
@@ -172,8 +173,10 @@ class Trust {
                  LocalTime heard);
   // A directory gives this floor. If it has been lowered, it gets a trial of its own.
   void on_floor(const ListedFloor& listed);
-  // Rule 5. A reader that `listens` from now on will hear of any withdrawal, and asks no more.
+  // Rule 5. A reader that `listens` from now on will hear of any withdrawal, and asks no more. Any
+  // other may take one server's vote, but no result from it alone until `believes_one`.
   bool admits_credit(const Declarations& credit, bool listens);
+  bool believes_one() const { return canvassed_ && ready_; }
   void count_voucher(ServerId server);
   void check_ready();
   void remember_floors();
