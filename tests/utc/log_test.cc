@@ -480,6 +480,7 @@ TEST_F(UtcLog, ASiteIsLoggedUnderItsOwnEra) {
 
 TEST_F(UtcLog, NoEntryIsCarriedPastAWithdrawal) {
   write(kNoon - 10s, 9s, 50ms);
+  write(kNoon - 10s, 8s, 50ms + 1us, 1, "stopped");
   const Instant now{7, LocalTime{5s}};
   const Estimate time{now.ticks, Span{kNoon, kNoon}};
   const Service service{

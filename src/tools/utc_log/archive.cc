@@ -18,6 +18,11 @@ UtcOffset combined(std::span<const UtcOffset> offsets, size_t needed, const Rate
           std::ranges::max(offsets, {}, &UtcOffset::most).most};
 }
 
+// The time before which this entry voids all others, as of `time`.
+ClusterTime withdrawal_by(const UtcOffset& entry, ClusterTime time) {
+  return !entry.known() && entry.at <= time ? entry.at : ClusterTime::min();
+}
+
 auto refuse(const Path& file) {
   return fail(
       "{} may hold a log, and can't be read as one; unpack it and name it as "
@@ -180,8 +185,10 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
     return std::span(next == series.offsets.begin() ? next : next - 1,
                      next == series.offsets.end() ? next : next + 1);
   };
+  ClusterTime withdrawn = ClusterTime::min();  // a server that was down has not logged that
   for (const auto& [server, series] : logs.second) {
     for (const UtcOffset& entry : entries_around(series)) {
+      withdrawn = std::max(withdrawn, withdrawal_by(entry, time));
       Duration& nearest = entry.at <= time ? found.before : found.after;
       nearest = std::min(nearest, abs(entry.at - time));
     }
@@ -196,7 +203,7 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
     std::array<UtcOffset, 2> around;
     size_t count = 0;
     for (const UtcOffset& entry : entries_around(series)) {
-      if (abs(entry.at - time) > reach || !entry.known()) continue;
+      if (abs(entry.at - time) > reach || !entry.known() || entry.at < withdrawn) continue;
       around.at(count) = offset_of_stamp(entry, stamp, series.real_per_cluster);
       around.at(count++).leap = false;  // it has been allowed for
     }
