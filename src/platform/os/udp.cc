@@ -169,8 +169,10 @@ Result<UdpSocket> UdpSocket::open(const Address& local, const UdpOptions& option
   return socket;
 }
 
-Result<UdpSocket> hold_port(uint16_t port) {
-  return UdpSocket::open({.port = port}, {.sharing = Sharing::first, .receive_bytes = 1});
+// It joins a daemon that runs, unless it would then be among that one's own sockets.
+Result<UdpSocket> hold_port(const Address& daemons) {
+  const Sharing sharing = daemons.ip == Ip{} ? Sharing::first : Sharing::further;
+  return UdpSocket::open({.port = daemons.port}, {.sharing = sharing, .receive_bytes = 1});
 }
 
 Result<UdpSocket> UdpSocket::bound_to(const Address& local, const UdpOptions& options) {

@@ -109,7 +109,7 @@ class UdpSocket {
 // Keeps other users from a port, on every address. This user's processes can open it if their
 // environment has SPANCLOCK_PORTS_HELD, and then get all of its datagrams. They can't tell the
 // holder from a second daemon, so whoever sets that must run only one.
-Result<UdpSocket> hold_port(uint16_t port);
+Result<UdpSocket> hold_port(const Address& daemons);
 
 // For local clusters: `count` addresses on `ip` whose port, and the two above it, are free now.
 // They lie below the range from which the kernel picks ports, so a restart finds its own free.
