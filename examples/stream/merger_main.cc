@@ -11,13 +11,14 @@
 
 namespace {
 
-std::atomic<bool> stopped = false;
+std::atomic<int> stopped = 0;  // by this signal
 
-// Supervisors may send one signal twice, so a repeat loses nothing. Only a further Ctrl-C gives up
-// the rest of the stream, and only if nobody takes that.
+// Supervisors may send one signal twice, so a repeat loses nothing. Only a SIGINT after another
+// signal gives up the rest of the stream, and only if nobody takes that.
 void on_signal(int number) {
+  const int before = stopped.exchange(number);
   pollfd output{STDOUT_FILENO, POLLOUT};
-  if (stopped.exchange(true) && number == SIGINT && poll(&output, 1, 0) == 0)
+  if (number == SIGINT && before != 0 && before != SIGINT && poll(&output, 1, 0) == 0)
     std::_Exit(128 + number);
 }
 
@@ -39,7 +40,7 @@ int main(int argc, char** argv) try {
   const spanclk::Clock clock;
   Server server(clock, address(argv[1], number<uint16_t>(argv[2])), 100ms, 1);
   std::cerr << "listening on port " << ntohs(server.address().sin_port) << '\n';
-  while (!stopped) print(server.next());
+  while (stopped == 0) print(server.next());
   print(server.finish());
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

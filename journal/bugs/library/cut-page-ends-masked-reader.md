@@ -16,6 +16,8 @@ A SIGBUS that someone sends may now end the process, where a `sigwait` would hav
 
 An operator can [make the page append-only](../../../docs/internals/page.md#the-files-life).
 
+The tester of this fix, a model, found that it missed `read` and `now_utc` (`cut_page_ends_masked_thread_at_its_first_call`).
+
 **Left.** A thread that blocks it after its first read, or a later handler that doesn't pass it on.
 
 **Tests.** The case `cut_page_ends_masked_reader`. `cut_page_ends_reader_that_masks_later` is expected to fail.

@@ -4,6 +4,6 @@ Found by the tester of the core, a model, before any release.
 
 **Cause.** The agent now empties the page that it leaves. A handle looked for a new one only once a second, so while one thread moved on, the others failed.
 
-**Fix.** A handle that has had a span looks whenever it finds none. Such a refused read costs a `stat`.
+**Fix.** A handle looks whenever it finds no span. Such a refused read costs a `stat`. At first only handles that had read did, as the tester of these fixes, a model, found (`deleted_page_fails_first_reads_of_threads`).
 
 **Test.** The case `deleted_page_fails_reads_of_other_threads`.

@@ -121,8 +121,7 @@ bool Reader::follow_page(const Loaded& loaded, const RawReading& now) {
   const bool on_course = slot.baseline.instant(now).has_value();
   const bool idle = slot.era.id == 0 || now.counter - slot.estimate.as_of > kIdle;
   // An agent empties the page that it leaves, and no thread must fail while another moves on.
-  const bool emptied = slot.era.id == 0 && choice_.key() != 0;
-  if (emptied && page_was_replaced(*loaded.attachment) && attach() == SPANCLOCK_OK)
+  if (slot.era.id == 0 && page_was_replaced(*loaded.attachment) && attach() == SPANCLOCK_OK)
     return attachment_.load() != loaded.attachment;
   return (idle || !on_course) && may_look_again() &&
          (!on_course || page_was_replaced(*loaded.attachment)) && attach() == SPANCLOCK_OK &&
@@ -337,6 +336,7 @@ int Reader::read_in_full(Span& out, uint64_t& edition) try {
 
 // The era is that of the span if the slot stayed the same throughout the read.
 int Reader::read_named(spanclock_reading& out) {
+  admit_bus_errors();
   if (fake_) return fake_->read(limit(), out);
   for (;;) {
     const Attachment* attachment = attachment_.load(std::memory_order_acquire);
