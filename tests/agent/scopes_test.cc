@@ -176,6 +176,24 @@ TEST(Scopes, AnotherSitesOlderRosterDoesNotTakeTheRegionAway) {
   }
 }
 
+TEST(Scopes, NorDoesAnotherSitesChangeThatWasLost) {
+  Regions world("a");
+  const auto lost = std::make_shared<Roster>(*world.roster());
+  ++lost->version;
+  lost->settings.regions.clear();
+  for (size_t n = 0; n < 3; ++n) world.servers[n].changes = {.epoch = 2};
+  world.run(1s);
+  for (size_t n = 3; n < 9; ++n) {
+    world.servers[n].own_roster = lost;
+    world.servers[n].changes = {.held = 1, .epoch = 1};
+  }
+  for (const bool up : {false, true}) {
+    world.set_site_a(up);
+    world.run(3s);
+  }
+  EXPECT_LT(world.width(Scope::region), kHealthyWidth);
+}
+
 TEST(Scopes, ASpanPastTheRefusalLimitIsKeptSoThatNoWidthLeaps) {
   Regions world("a");
   for (FakeServer& server : world.servers) server.era = {2, 100, 150, 3ms};

@@ -156,6 +156,8 @@ void Ballot::adopt(const HostReply& reply, const Directory& directory,
   }
   // Another site may have an older roster than the host's own, which wouldn't be asked for again.
   if (reply.roster_version < home_.roster_version) return;
+  // Nor would it be after a later one that is then lost.
+  if (reply.roster_version > home_.roster_version && !reply.roster_saved()) return;
   directory_ = directory;
   directory_.servers = std::vector<ListedServer>{};
   scopes_ = directory.scopes(site_);
