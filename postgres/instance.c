@@ -1,5 +1,6 @@
 #include "instance.h"
 
+#include <access/table.h>
 #include <access/xlog.h>
 #include <access/xlog_internal.h>
 #include <catalog/namespace.h>
@@ -10,6 +11,7 @@
 #include <fcntl.h>
 #include <fmgr.h>
 #include <miscadmin.h>
+#include <storage/bufmgr.h>
 #include <storage/fd.h>
 #include <sys/stat.h>
 #include <utils/pg_lsn.h>
@@ -57,17 +59,21 @@ bool is_copy(void) {
   return !is_adopted;
 }
 
+static void note_use_after(int64 checkpoint) {
+  if (read_instance().used_after < checkpoint)
+    raise_field(kInstance, offsetof(Instance, used_after), checkpoint);
+}
+
 void adopt_files(void) {
   set_field(kInstance, offsetof(Instance, files), own_files());
-  note_use_of_files();
+  note_use_after((int64)GetRedoRecPtr());
 }
 
 /* Once after each checkpoint is enough, since a base backup begins with one. */
 void note_use_of_files(void) {
   static int64 noted;
   const int64 checkpoint = (int64)GetRedoRecPtr();
-  if (checkpoint != noted && read_instance().used_after < checkpoint)
-    raise_field(kInstance, offsetof(Instance, used_after), checkpoint);
+  if (checkpoint != noted) note_use_after(checkpoint);
   noted = checkpoint;
 }
 
@@ -108,12 +114,26 @@ void note_snapshot(int64 at_ns) {
     raise_field(kInstance, offsetof(Instance, highest_snapshot_ns), at_ns);
 }
 
+XLogRecPtr snapshots_noted_at(void) {
+  const Oid id = find_table(kInstance, AccessShareLock);
+  if (!OidIsValid(id)) return InvalidXLogRecPtr;
+  Relation table = table_open(id, NoLock);
+  const Buffer buffer = ReadBuffer(table, 0);
+  LockBuffer(buffer, BUFFER_LOCK_SHARE);
+  const XLogRecPtr written = BufferGetLSNAtomic(buffer);
+  UnlockReleaseBuffer(buffer);
+  table_close(table, AccessShareLock);
+  return written;
+}
+
 /* For the update. It gives 0 if the server is a base backup that was never promoted, since the last
- * use may then have been the original's, in WAL that came with the backup. */
+ * use may then have been the original's, in WAL that came with the backup. A standby's backup
+ * may name an older timeline than it is on, so its label shows no promotion. */
 PG_FUNCTION_INFO_V1(sql_own_files);
 Datum sql_own_files(PG_FUNCTION_ARGS) {
   const bool is_unpromoted =
-      strtoul(read_label("START TIMELINE: "), NULL, 10) == GetWALInsertionTimeLine();
+      strtoul(read_label("START TIMELINE: "), NULL, 10) == GetWALInsertionTimeLine() ||
+      strcmp(read_label("BACKUP FROM: "), "standby") == 0;
   const bool may_be_copy =
       is_unused_since_base_backup() || (is_unpromoted && peek_marks().closed_ns > 0);
   PG_RETURN_INT64(may_be_copy ? 0 : own_files());

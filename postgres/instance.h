@@ -4,6 +4,8 @@
 
 #include <postgres.h>
 
+#include <access/xlogdefs.h>
+
 /* Whether the database was last used in other files: it was copied from a template, or its server's
  * folder was. The original may have gone on since. A copy of the whole disk doesn't show.
  * Before version 4, only a base backup does. */
@@ -23,3 +25,5 @@ bool was_extension_dropped(void);
 /* read_at has returned for no later time here. */
 int64 highest_snapshot_ns(void);
 void note_snapshot(int64 at_ns);
+/* Where in the WAL the last such note ends, or later. */
+XLogRecPtr snapshots_noted_at(void);

@@ -61,7 +61,8 @@ static bool is_table(Oid id) {
 static void bind_by_name(Entry* entry) {
   entry->table = get_relname_relid(name_at(entry->names, kTable),
                                    get_namespace_oid(name_at(entry->names, kSchema), true));
-  int2vector* columns = buildint2vector(NULL, Max(list_length(entry->names) - kDetails, 0));
+  /* A subscriber can't receive an empty one in binary. */
+  int2vector* columns = buildint2vector(NULL, Max(list_length(entry->names) - kDetails, 1));
   for (int i = 0; i < columns->dim1; ++i)
     columns->values[i] = get_attnum(entry->table, name_at(entry->names, kDetails + i));
   entry->columns = columns;
@@ -100,7 +101,7 @@ static const char* difference_in(Entry* ledger, Snapshot snapshot) {
   const char* name = get_rel_name(ledger->table);
   if (ledger->value < 0) return psprintf("The dump left out all or part of \"%s\".", name);
   List* columns = NIL;
-  for (int i = 0; i < ledger->columns->dim1; ++i) {
+  for (int i = 0; i < Min(ledger->columns->dim1, list_length(ledger->names) - kDetails); ++i) {
     char* column = get_attname(ledger->table, ledger->columns->values[i], true);
     if (!column) return psprintf("\"%s\" lacks a column.", name);
     columns = lappend(columns, column);

@@ -191,7 +191,10 @@ static bool takes_published_rows(void) {
   if (!IsLogicalWorker()) return false;
   if (allowed_in == MyProc->lxid) return true;
   announce_published_stamps();
-  if (!subscribes_to_stamps() || highest_snapshot_ns() >= discarded_before_ns()) return false;
+  if (!subscribes_to_stamps()) return false;
+  /* The gaps are read only if need be, since a discard locks them before it locks the ledger. */
+  const int64 shown_ns = highest_snapshot_ns();
+  if (shown_ns != kNeverUsed && shown_ns >= discarded_before_ns()) return false;
   allowed_in = MyProc->lxid;
   return true;
 }
