@@ -65,6 +65,8 @@ TEST_F(AfterACoveredStep, WhoAsksFirstDoesNotDecide) {
   began -= 1s;
   add_hosts(1, 2ms);
   EXPECT_THAT(challenged(2ms, 2s), IsEmpty()) << "hosts that come late may be followed by more";
+  add_hosts(2, 0ns);
+  EXPECT_THAT(challenged(2ms, 2s), IsEmpty()) << "a bare majority may not last";
   add_hosts(1, 0ns);
   EXPECT_THAT(challenged(2ms, 50ms), IsEmpty());
   EXPECT_THAT(challenged(2ms, 200ms), SizeIs(2));

@@ -23,6 +23,9 @@ A challenged host drops its span, takes the servers', which holds both sides, an
 The server had judged before it heard the third sound host, or a replayed request had taken one out of the count. So a host now stays counted as ahead, and a lone host that kept step counts only once no new host has come for 0.8 s,
 or longer if hosts come late. A fixed wait of 1.6 s missed jumps of under a millisecond, since the server had stopped asking hosts by then. Now 4 of 1,200 such runs have a half-width that leaps. All have just three sound hosts, and we did not trace them.
 
+A new tester, a model, then froze three hosts of seven with the servers. The sound ones were challenged as they came, and the frozen ones stayed wrong (`challenges_disarm_the_sound_majority`).
+Until all are heard, a challenge now takes twice as many hosts that kept step as are ahead. Two that jump beside two sound ones are therefore wrong for 1.7 s, up from 0.8.
+
 **What stays open.** If every host jumps, none contradicts. That run is the same as a freeze of the servers alone, after which hosts are promised not to widen. In the case, the error lasts until drift covers it.
 Agents and servers of 0.5.0 act as before.
 

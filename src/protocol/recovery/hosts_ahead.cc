@@ -60,8 +60,8 @@ PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
       if (host.in_step) edges.push_back(host.in_step->at(now, rates).latest);
     }
     const size_t ahead = challenge.hosts.size();
-    const size_t needed =
-        ahead < kEnoughHosts && now >= all_heard_ ? 1 : std::max<size_t>(ahead, 2);
+    const size_t of_all = ahead < kEnoughHosts ? 1 : ahead;
+    const size_t needed = now >= all_heard_ ? of_all : 2 * ahead;
     if (ahead == 0 || edges.size() < needed) continue;
     std::ranges::sort(edges);
     Estimate& time = challenge.ceiling.time;
