@@ -95,6 +95,7 @@ class AgentDriver {
   bool own_slots_ = false;        // those on the page are this cluster's
   Duration nap_{};
   ReachFile reach_;
+  Duration wall_;  // at `now_`
   // The absences of this process that no sync has followed, each of which may have been a jump.
   Duration unseen_{};
   LocalTime returned_;  // from the last

@@ -7,6 +7,7 @@
 #include "platform/os/log.h"
 #include "platform/page/page.h"
 #include "programs/agent_daemon/doubt_book.h"
+#include "protocol/cluster/last_era.h"
 
 namespace sc {
 namespace {
@@ -32,14 +33,14 @@ std::optional<Span> Reach::into(const Span& first, uint64_t present_boot, LocalT
 
 bool Reach::stands_for(const Reach& later) const {
   return oscillator == later.oscillator && era == later.era && unseen == later.unseen &&
-         (!later.window || window == later.window) &&
+         abs(lead - later.lead) < era.refuse && (!later.window || window == later.window) &&
          later.estimate.as_of - estimate.as_of < kRenewal;
 }
 
 bool Reach::valid() const {
   const auto sane = [](ClusterTime time) { return reasonable(Span{time, time}); };
-  return era.valid() && reasonable(estimate.span) && sane(tested) &&
-         estimate.as_of >= LocalTime{-kLargestTicks} &&
+  return LastEra{era.id, lead}.valid() && era.valid() && reasonable(estimate.span) &&
+         sane(tested) && estimate.as_of >= LocalTime{-kLargestTicks} &&
          estimate.as_of <= LocalTime{kLargestTicks} && unseen >= 0ns && unseen <= kLongestElapsed &&
          (!window || (sane(window->earliest) && sane(window->latest)));
 }

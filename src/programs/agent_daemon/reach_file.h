@@ -27,12 +27,13 @@ struct Reach {
   ClusterTime tested;          // syncs have tested the reads before this
   std::optional<Span> window;  // covers those of the list that end after that
   Duration unseen{};           // since then, the counter may have jumped forward by so much
+  Duration lead{};             // as in LastEra
 
   // What wrong spans may touch, if that reaches a list which begins with `first`, at `now`.
   std::optional<Span> into(const Span& first, uint64_t present_boot, LocalTime now) const;
   bool stands_for(const Reach& later) const;
 
-  void fields(auto& visit) { visit(boot, oscillator, era, estimate, tested, window, unseen); }
+  void fields(auto& visit) { visit(boot, oscillator, era, estimate, tested, window, unseen, lead); }
   bool valid() const;
 };
 
