@@ -163,6 +163,15 @@ TEST(OtherClocks, HostsCountOnceWhoeverHeardThem) {
   EXPECT_EQ(encode(few), encode(many));
 }
 
+TEST(OtherClocks, TwoHostsDateAnEraThatTheServersMissed) {
+  ClockSample sample;
+  sample.hear_host(Address::v4(1, 1), 1, kFirstDate, {8, 9h});
+  EXPECT_EQ(sample.clocks(7).missed, ClusterTime{});
+  sample.hear_host(Address::v4(2, 1), 2, kFirstDate, {8, 200s});
+  EXPECT_EQ(sample.clocks(7).missed, at(200s));
+  EXPECT_EQ(sample.clocks(8).missed, ClusterTime{});
+}
+
 TEST(OtherClocks, AMendedClockReplacesEveryCopyOfItsOldReading) {
   ClockSample first;
   ClockSample second;

@@ -39,10 +39,12 @@ void ClockSample::add_host(const Reading& host) {
   if (hosts_.size() > kMostHosts) hosts_.pop_back();
 }
 
-void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall) {
+void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall,
+                            const LastEra& last) {
   if (!is_a_date(wall)) return;
   Reading host{digest_of_ip(from), machine != 0 ? static_cast<uint32_t>(Random(machine)()) : 0, 1,
                wall};
+  host.last = last;
   for (const Reading& old : hosts_) {
     if (old.is_of_host(host)) host.hearings = std::max(host.hearings, old.hearings + 1);
   }
@@ -67,7 +69,7 @@ void ClockSample::run_on(Duration elapsed) {
   run(operators_);
 }
 
-OtherClocks ClockSample::clocks() const {
+OtherClocks ClockSample::clocks(uint64_t known_era) const {
   std::vector<Duration> walls = mapped(hosts_, &Reading::wall);
   std::ranges::sort(walls, std::greater{});
   OtherClocks clocks{ClusterTime{operators_.wall}};
@@ -75,6 +77,13 @@ OtherClocks ClockSample::clocks() const {
     clocks.usual = std::max(clocks.usual, ClusterTime{walls[(walls.size() - 1) / 2]});
   if (walls.size() >= kEnoughHosts)
     clocks.agreed = ClusterTime{walls[std::max(walls.size() / 2, kEnoughHosts - 1)]};
+  std::vector<Duration> times;
+  for (const Reading& host : hosts_) {
+    if (host.last.id > known_era && is_a_date(host.wall + host.last.lead))
+      times.push_back(host.wall + host.last.lead);
+  }
+  std::ranges::sort(times, std::greater{});
+  if (times.size() >= 2) clocks.missed = ClusterTime{times[times.size() / 2]};
   return clocks;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/wire/address.h"
+#include "protocol/cluster/last_era.h"
 #include "protocol/quorum/wall_estimate.h"
 
 namespace sc {
@@ -17,6 +18,8 @@ inline constexpr size_t kEnoughHosts = 3;
 struct OtherClocks {
   ClusterTime usual;   // the later of the operator's, and what half of the hosts have reached
   ClusterTime agreed;  // what most of the hosts have reached, and at least kEnoughHosts
+  // The time of an era that the servers have missed, by most hosts that had it, and at least two.
+  ClusterTime missed;
 
   bool operator==(const OtherClocks&) const = default;
 };
@@ -29,7 +32,7 @@ class ClockSample {
   static constexpr size_t kMostHosts = 31;
 
   // `machine` may be 0. A `wall` of 0 tells nothing.
-  void hear_host(const Address& from, uint64_t machine, Duration wall);
+  void hear_host(const Address& from, uint64_t machine, Duration wall, const LastEra& last = {});
   // A command repeats the reading that it began with.
   void hear_operator(Duration wall);
   void merge(const ClockSample& other);
@@ -37,7 +40,7 @@ class ClockSample {
 
   bool empty() const { return hosts_.empty() && operators_.hearings == 0; }
   uint32_t operators_hearings() const { return operators_.hearings; }
-  OtherClocks clocks() const;
+  OtherClocks clocks(uint64_t known_era = 0) const;
 
   void fields(auto& visit) { visit(hosts_, operators_); }
   bool valid() const { return hosts_.size() <= kMostHosts; }
@@ -49,10 +52,11 @@ class ClockSample {
     uint32_t machine = 0;
     uint32_t hearings = 0;  // of this clock, by any server
     Duration wall{};
+    LastEra last;
 
     bool is_of_host(const Reading& other) const;
     bool supersedes(const Reading& other) const;
-    void fields(auto& visit) { visit(address, machine, hearings, wall); }
+    void fields(auto& visit) { visit(address, machine, hearings, wall, last); }
     bool valid() const { return WallEstimate::dated(wall); }
   };
 

@@ -47,8 +47,9 @@ struct HostClaim {
   Duration searching{};           // it may yet find frames elsewhere, and will say so within this
   bool reads_in_a_scope = false;  // narrower than the cluster's, where spans stay readable longer
   std::optional<HostBounds> bounds;
-  Duration wall{};  // these two as in HostRequest
+  Duration wall{};  // these three as in HostRequest
   bool own_scopes = false;
+  LastEra last_era;
 };
 
 // The middle of a host's span, aged to the present.

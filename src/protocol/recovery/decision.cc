@@ -53,7 +53,10 @@ class Outlook {
     ahead_ = std::clamp(floor.saved_horizon - floor.horizon, 0ns, SavedHorizon::kFarthestAhead);
     lead_ = unknown_lead(era_, settings, floor);
     newest_ = std::max({floor.horizon, stall.basis, stall.hosts.basis});
-    date_ = std::max(stall.wall, stall.carried.value_or(stall.wall) - carried_excess(era_));
+    // Hosts whose clocks have become fast since must give no lead. That is waited for instead.
+    const ClusterTime missed = stall.clocks.missed - std::max(stall.clocks.usual - stall.wall, 0ns);
+    date_ =
+        std::max({stall.wall, stall.carried.value_or(stall.wall) - carried_excess(era_), missed});
     const ClusterTime steered = std::max(floor.saved_horizon, newest_);
     if (steered != ClusterTime{}) bound_ = beyond_reads(era_, steered);
     if (floor.horizon != ClusterTime{}) gain_ = gain_over(date_ - floor.horizon, era_);

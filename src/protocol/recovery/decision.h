@@ -2,11 +2,11 @@
 
 // Whether the steerer goes on, waits, or begins a new era, and where that begins.
 //
-// No era begins ahead of the *date*: the furthest wall clock, plus any lead that the disks know of.
-// So an era that restored disks have missed kept to the date too, and the date is above all its
-// reads once they have ended. Whatever may have put the date further behind is waited out, second
-// for second. Disks that are the last ones written need no wall clock: their *bound* is above every
-// read that known frames allow. docs/safety.md has the argument.
+// No era begins ahead of the *date*: the furthest wall clock, plus any lead that the disks, or else
+// the hosts, know of. So an era that restored disks have missed kept to the date too, and the date
+// is above all its reads once they have ended. Whatever may have put the date further behind is
+// waited out, second for second. Disks that are the last ones written need no wall clock: their
+// *bound* is above every read that known frames allow. docs/safety.md has the argument.
 
 #include <optional>
 #include <string>
