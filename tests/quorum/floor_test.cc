@@ -172,6 +172,23 @@ TEST(OtherClocks, TwoHostsDateAnEraThatTheServersMissed) {
   EXPECT_EQ(sample.clocks(8).missed, ClusterTime{});
 }
 
+TEST(OtherClocks, TheFurthestAtAnAddressSpeaksUntilItFallsSilent) {
+  ClockSample sample;
+  sample.hear_host(Address::v4(1, 1), 1, kFirstDate + 1h);
+  sample.hear_host(Address::v4(1, 2), 2, kFirstDate);
+  EXPECT_EQ(sample.clocks().usual, at(1h));
+  sample.run_on(1min);
+  sample.hear_host(Address::v4(1, 2), 2, kFirstDate + 1min);
+  EXPECT_EQ(sample.clocks().usual, at(1min));
+}
+
+TEST(OtherClocks, ACommandWithoutAWordTakesNoReadingBack) {
+  ClockSample sample;
+  sample.hear_operator(kFirstDate + 1h, /*vouches=*/false);
+  sample.hear_operator(kFirstDate, /*vouches=*/false);
+  EXPECT_EQ(sample.clocks().usual, at(1h));
+}
+
 TEST(OtherClocks, AMendedClockReplacesEveryCopyOfItsOldReading) {
   ClockSample first;
   ClockSample second;

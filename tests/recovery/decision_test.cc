@@ -207,7 +207,7 @@ TEST(Decide, FollowsTheTable) {
     {"they date an era whose servers can't", 1h, kWait + 50s, {walls_in_1970, hosts_clocks_at(9h)},
      begins_at(9h)},
     {"fewer are waited for even then", 1h, 0s, {walls_in_1970, one_clock_at(9h), no_host},
-     waits(kWait + 9h - kBound)},
+     waits(kCut + 9h - ClusterTime{1s} - 1s)},
     {"and so is an operator who is ahead of three", 1h, 0s,
      {walls_in_1970, hosts_clocks_at(8h), operator_at(9h)}, waits(kWait + 1h)},
     {"another reckoning of the date is waited for", 1h, 5s, {other_date_leads_by(1min), trust},

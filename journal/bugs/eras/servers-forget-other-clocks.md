@@ -15,7 +15,18 @@ Found by the testers of the core's fixes, of the core and of the operator's tool
 **Rule.** The servers share [one sample](../../the-floor-of-an-era.md#one-sample-of-other-clocks) for the whole outage, in which a clock's newest reading stands until the next. Every scope's era
 waits out all of its lag behind that, with a word or without.
 
-**Cost.** One fast host of two now holds an era back until its clock is set, or the operator gives `--trust-wall-clocks`. In an outage, each server sends up to 20 more datagrams a second.
+**Cost.** One fast host of two now holds an era back until its clock is set, or the operator gives `--trust-wall-clocks`. Servers whose clocks have gone back must be set, unless three hosts agree. In an outage, each server sends up to 20 more datagrams a second.
+
+**Its tester,** a model, then found these:
+
+| case | rule |
+| --- | --- |
+| `one_slow_host_speaks_for_its_address` | Of the machines behind one address, the furthest clock counts, until it has been silent for a minute. |
+| `mended_host_holds_back_a_sites_era` | While the cluster has frames, its time serves in place of the hosts' clocks, which they no longer tell. |
+| a lead that it withdrew | Only `--no-host-survived` lowers the operator's reading. |
+| `countdown_to_an_era_stands_still` | A bound that can't end the wait doesn't shorten the count. |
+| `refuted_down_for_begins_an_era` | It takes most servers' clocks to bear out a `--down-for`. |
+| `replaced_hosts_hold_back_the_era` | None. Fast hosts that return at new addresses look like right ones that fall silent while slow ones arrive, so the era waits. |
 
 **Left.** If all servers restart at once, they must hear the clocks again. Beyond 31 hosts, "half" is half of a sample.
 

@@ -77,13 +77,9 @@ void ReachFile::save(LocalTime now) {
     unsaved_ |= !*written;
   }
   if (!unsaved_ || writing_.running() || (failed_ && abs(now - *failed_) < kRetry)) return;
-  // All else is of no use to the next boot.
-  const bool ahead = std::ranges::any_of(stored_.scopes.all, [](const auto& reach) {
-    return reach && (reach->window || reach->unseen > 0ns);
-  });
-  writing_.start([file = path_, bytes = encode(stored_), ahead] {
+  writing_.start([file = path_, bytes = encode(stored_)] {
     return make_folder(file.parent_path(), Sync::durable).and_then([&] {
-      return replace_file(file, bytes, ahead ? Sync::durable : Sync::none);
+      return replace_file(file, bytes, Sync::durable);
     });
   });
   unsaved_ = !writing_.running();

@@ -11,6 +11,8 @@
 namespace sc {
 namespace {
 
+constexpr Duration kSilentAfter = 1min;
+
 bool is_a_date(Duration wall) { return wall != 0ns && WallEstimate::dated(wall); }
 
 uint32_t digest_of_ip(const Address& address) {
@@ -25,8 +27,12 @@ bool ClockSample::Reading::is_of_host(const Reading& other) const {
   return address == other.address || (machine != 0 && machine == other.machine);
 }
 
-// A copy of a reading stands still on the network, and in a pause.
 bool ClockSample::Reading::supersedes(const Reading& other) const {
+  // The furthest clock speaks for the machines at one address. One that has fallen silent beside
+  // another may be that one before a reboot.
+  if (machine != other.machine)
+    return std::pair{age < kSilentAfter, wall} > std::pair{other.age < kSilentAfter, other.wall};
+  // A copy of a reading stands still on the network, and in a pause.
   return std::tie(hearings, wall) > std::tie(other.hearings, other.wall);
 }
 
@@ -51,7 +57,8 @@ void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall
   add_host(host);
 }
 
-void ClockSample::hear_operator(Duration wall) {
+void ClockSample::hear_operator(Duration wall, bool vouches) {
+  if (!vouches && wall < operators_.wall) return;
   if (is_a_date(wall) && std::exchange(operator_said_, wall) != wall)
     operators_ = {.hearings = operators_.hearings + 1, .wall = wall};
 }
@@ -63,7 +70,9 @@ void ClockSample::merge(const ClockSample& other) {
 
 void ClockSample::run_on(Duration elapsed) {
   const auto run = [&](Reading& reading) {
-    if (is_a_date(reading.wall) && is_a_date(reading.wall + elapsed)) reading.wall += elapsed;
+    if (!is_a_date(reading.wall) || !is_a_date(reading.wall + elapsed)) return;
+    reading.wall += elapsed;
+    reading.age = std::min(reading.age + elapsed, kSilentAfter);
   };
   std::ranges::for_each(hosts_, run);
   run(operators_);

@@ -33,10 +33,12 @@ class ClockSample {
 
   // `machine` may be 0. A `wall` of 0 tells nothing.
   void hear_host(const Address& from, uint64_t machine, Duration wall, const LastEra& last = {});
-  // A command repeats the reading that it began with.
-  void hear_operator(Duration wall);
+  // A command repeats the reading that it began with. Only one that `vouches` for the hosts' end
+  // takes back a later reading.
+  void hear_operator(Duration wall, bool vouches = true);
   void merge(const ClockSample& other);
   void run_on(Duration elapsed);
+  void forget_hosts() { hosts_.clear(); }
 
   bool empty() const { return hosts_.empty() && operators_.hearings == 0; }
   uint32_t operators_hearings() const { return operators_.hearings; }
@@ -53,11 +55,12 @@ class ClockSample {
     uint32_t hearings = 0;  // of this clock, by any server
     Duration wall{};
     LastEra last;
+    Duration age{};
 
     bool is_of_host(const Reading& other) const;
     bool supersedes(const Reading& other) const;
-    void fields(auto& visit) { visit(address, machine, hearings, wall, last); }
-    bool valid() const { return WallEstimate::dated(wall); }
+    void fields(auto& visit) { visit(address, machine, hearings, wall, last, age); }
+    bool valid() const { return WallEstimate::dated(wall) && WallEstimate::dated(age); }
   };
 
   void add_host(const Reading& host);

@@ -108,6 +108,7 @@ class Watcher {
   void listen_again(LocalTime now) { listens_until_ = std::max(listens_until_, now + window_); }
   // Whether a host has come that would have shown any frames from elsewhere.
   bool has_witness() const { return has_witness_; }
+  void on_peers_witness() { has_witness_ = true; }
   Watch watch(LocalTime now) const;
 
  private:

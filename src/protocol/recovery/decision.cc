@@ -53,10 +53,9 @@ class Outlook {
     ahead_ = std::clamp(floor.saved_horizon - floor.horizon, 0ns, SavedHorizon::kFarthestAhead);
     lead_ = unknown_lead(era_, settings, floor);
     newest_ = std::max({floor.horizon, stall.basis, stall.hosts.basis});
+    date_ = std::max(stall.wall, stall.carried.value_or(stall.wall) - carried_excess(era_));
     // Hosts whose clocks have become fast since must give no lead. That is waited for instead.
-    const ClusterTime missed = stall.clocks.missed - std::max(stall.clocks.usual - stall.wall, 0ns);
-    date_ =
-        std::max({stall.wall, stall.carried.value_or(stall.wall) - carried_excess(era_), missed});
+    date_ = std::max(date_, stall.clocks.missed - std::max(stall.clocks.usual - stall.wall, 0ns));
     const ClusterTime steered = std::max(floor.saved_horizon, newest_);
     if (steered != ClusterTime{}) bound_ = beyond_reads(era_, steered);
     if (floor.horizon != ClusterTime{}) gain_ = gain_over(date_ - floor.horizon, era_);
@@ -103,14 +102,15 @@ class Outlook {
   }
 
  private:
-  // An operator may know of more than the servers have counted. That stands as far as the date
-  // bears it out, unless the era can go on, or someone can still read.
+  // An operator may know of more than the servers have counted. That stands as far as most servers'
+  // clocks bear it out, unless the era can go on, or someone can still read.
   Duration unsteered() const {
     const Watch& hosts = stall_->hosts;
     if (!stall_->frames_lost || stall_->drifted || !hosts.listened || hosts.keeps_time ||
         !hosts.readers.empty())
       return stall_->waited;
-    return std::max(stall_->waited, std::min(stall_->down_for, date_ - newest_));
+    return std::max(stall_->waited,
+                    std::min(stall_->down_for, date_ - stall_->wall_excess - newest_));
   }
 
   bool borne_out() const { return stall_->clocks.usual >= stall_->wall - 2 * kFurthestWallLead; }
@@ -119,12 +119,16 @@ class Outlook {
   // that leaves no lead if the others are the wrong ones. But a date that is below a known frame
   // has surely gone back, so hosts that outvote a wrong one may stand in for it.
   void heed(const OtherClocks& others, Duration lead) {
-    if (date_ < newest_ && others.agreed != ClusterTime{})
-      bound_ = std::max(bound_, others.agreed + lead);
+    const bool stand_in = date_ < newest_ && others.agreed != ClusterTime{};
+    if (stand_in) bound_ = std::max(bound_, others.agreed + lead);
     // A lead is carried by the clocks of the servers that recorded it, which may be the slow ones.
     const Duration lag =
         std::max(others.usual - stall_->wall, others.usual + lead - carried_excess(era_) - date_);
-    behind_ = std::max(std::min(lag, others.usual + lead - bound_) - doubt_, 0ns);
+    // A bound that stands still is of use only if it was above the others when the last read ended.
+    const Duration short_by = others.usual + lead - bound_;
+    const Duration since_reads = stall_->waited - wait_after(era_, hold_) - lead_ - gain_;
+    const bool bound_serves = stand_in || short_by <= std::max(since_reads, 0ns);
+    behind_ = std::max((bound_serves ? std::min(lag, short_by) : lag) - doubt_, 0ns);
   }
 
   const Stall* stall_;

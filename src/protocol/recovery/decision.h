@@ -37,6 +37,7 @@ struct Stall {
   EraFloor floor;        // of all the registers that the servers have held since that frame
 
   ClusterTime wall;                    // the furthest
+  Duration wall_excess{};              // of that, over what a majority have reached
   std::optional<ClusterTime> carried;  // the disks' upper edge, moved on by wall clocks
   std::optional<Duration>
       lead;                 // of that edge, by most servers' own records. It outvotes the floor's
