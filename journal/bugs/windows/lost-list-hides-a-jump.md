@@ -13,11 +13,14 @@ All that the host knew of its jump had been on the page.
 | its absences of over 0.4 s since the last test | no sync found. To the agent, a jump forward looks like a pause |
 | a span and its counter, at most a minute old | no agent saw, if the boot is the same |
 
-**Cost.** One small write a minute, on a thread of its own, and a synced one after a jump or a pause. The unit and the chart have a new folder.
+**Cost.** One small synced write a minute, on a thread of its own, and one after a jump or a pause. The unit and the chart have a new folder.
 A sound host whose agent is paused, and that reboots before its next sync, doubts as long a time after the reboot, up to 18 minutes from that sync.
 
 **A failed form.** At first, every page that was lost within a boot gave a window, from the stored span to a second past the new one. That needed no limit on the jump's size.
 But on a sound host it voided up to ten minutes of a saved list's clear time, and `earlier_windows_are_lost` and `last_release_keeps_no_list` failed.
+
+**Three gaps** were found in the fix by a new tester, a model. The file's name went by the hostname (`renamed_host_hides_a_jump`). An agent that had lost its span noted no absence (`agent_without_a_span_notes_no_jump`).
+A restarted one overwrote the last one's (`restarted_agent_erases_a_noted_jump`). Now the name goes by the machine's id and the page, and within a boot only a sync lowers the absence on disk.
 
 **What stays open.** The agent is dead, or the power goes before its write. In one run the clocks then jump 3 s ahead, a program stamps an event, and the host reboots. In the other nothing jumps, the host reboots,
 and the program stamps that event 3 s later. Disk, clocks, lists and ledger are the same. A host that doubted every such reboot would void the 17 minutes after its last sync, each time.

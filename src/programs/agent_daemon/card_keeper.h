@@ -19,8 +19,6 @@ class CardKeeper {
   // a fair chance to sync, so that a start is not taken for trouble.
   const HostCard* update(const AgentReport& report, const Published& page, const HostKeys& keys,
                          bool doubtful);
-  // It outlasts a reboot, and differs between the agents of one machine.
-  uint64_t host_id() const { return card_.id; }
 
  private:
   HostCard card_;

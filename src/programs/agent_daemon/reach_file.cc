@@ -45,6 +45,11 @@ bool Reach::valid() const {
          (!window || (sane(window->earliest) && sane(window->latest)));
 }
 
+std::string ReachFile::name_for(const Path& page) {
+  return fmt::format("{:016x}.reach",
+                     id_of(read_file("/etc/machine-id").value_or("") + page.native()));
+}
+
 ReachFile::ReachFile(Path path, ClusterId cluster)
     : path_(std::move(path)), stored_{.cluster = cluster} {
   if (path_.empty()) return;
@@ -65,6 +70,22 @@ void ReachFile::note(Scope scope, const Reach& reach) {
   if (std::exchange(noted_[scope], true) && stored && stored->stands_for(reach)) return;
   stored = reach;
   unsaved_ = !path_.empty();
+}
+
+Duration ReachFile::unseen(uint64_t boot) const {
+  Duration most{};
+  for (const auto& reach : stored_.scopes.all) {
+    if (reach && reach->boot == boot) most = std::max(most, reach->unseen);
+  }
+  return most;
+}
+
+void ReachFile::raise_unseen(uint64_t boot, Duration unseen) {
+  for (auto& reach : stored_.scopes.all) {
+    if (!reach || reach->boot != boot || reach->unseen >= unseen) continue;
+    reach->unseen = unseen;
+    unsaved_ = !path_.empty();
+  }
 }
 
 void ReachFile::save(LocalTime now) {

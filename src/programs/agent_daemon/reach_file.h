@@ -39,11 +39,16 @@ struct Reach {
 
 class ReachFile {
  public:
+  // It outlasts a reboot and a new hostname, and differs between the agents of one machine.
+  static std::string name_for(const Path& page);
   // With an empty path, nothing is stored. Only this waits for the disk.
   ReachFile(Path path, ClusterId cluster);
 
   const std::optional<Reach>& operator[](Scope scope) const { return stored_.scopes[scope]; }
   void note(Scope scope, const Reach& reach);
+  // The most of any scope in that boot. It also rises in those that have lost their spans.
+  Duration unseen(uint64_t boot) const;
+  void raise_unseen(uint64_t boot, Duration unseen);
   // Begins to write what is new, unless a write is under way or has just failed.
   void save(LocalTime now);
 
