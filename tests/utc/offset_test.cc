@@ -131,17 +131,6 @@ class Keeping : public testing::Test {
   UtcKeeper keeper{9};
 };
 
-TEST_F(Keeping, AReferenceVotesOnlyWhileItsSpanCanBeRead) {
-  keeper.set_references({1, 2, 3, 9});
-  const Instant at{7, LocalTime{5s}};
-  const UtcTime utc{now.time_since_epoch()};
-  for (const Duration half_width : {200ms, 500ms}) {
-    const Estimate time{at.ticks, Span{now, now}.padded(half_width)};
-    EXPECT_EQ(keeper.on_reference(ReferenceReading{at, {utc, utc}}, time, at).has_value(),
-              half_width < kEra.refuse);
-  }
-}
-
 TEST_F(Keeping, CountsEachListedServerOnceAndOnlyInItsEra) {
   vote(1, 0s);
   vote(1, 0s);

@@ -4,6 +4,5 @@ A tester, a model, saw it and didn't trace it (K89). After four of five freezes 
 
 **Cause.** A thawed server's span covers the step of its wall clock. Its vote was as wide, and displaced the sound offset that everyone held.
 
-**Rule: a reference votes only while its span can be read.** Meanwhile its state is `no_time`, and the last offset ages as usual. The same five freezes then gave no refusal.
-
-**Test.** `Keeping.AReferenceVotesOnlyWhileItsSpanCanBeRead`.
+**Open.** We gave a reference whose span can't be read the state `no_time`, and no vote. The same five freezes then gave no refusal. But `equal_samples_keep_paused_reference_wide` and three other cases failed,
+since they wait for its state while all spans cover a step. So that was undone. Withholding only the vote has not been tried.
