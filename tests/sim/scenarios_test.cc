@@ -84,11 +84,11 @@ using Seeds = testing::TestWithParam<std::tuple<uint32_t, uint64_t>>;
 // By feature level and seed, the start of the one failure that an open bug causes.
 const std::map<std::pair<uint32_t, uint64_t>, std::string_view> kOpenSeeds{
     // An unsaved change of regions.
-    {{kDatedErasLevel, 189}, "reads refused with steered servers in reach"},
     {{kOwnScopesLevel, 7}, "reads refused with steered servers in reach"},
     // A new cluster's first reads.
     {{kOwnScopesLevel, 23}, "reads too wide with no fault in force"},
-    {{kOwnScopesLevel, 158}, "reads too wide with no fault in force"},
+    // Another site's long cut.
+    {{kOwnScopesLevel, 57}, "reads too wide with steered servers in reach"},
 };
 
 TEST_P(Seeds, FailOnlyByOpenBugs) {
