@@ -29,3 +29,17 @@ The causes and rules here are the testers' own, from reading.
 ## Open cases that stopped failing
 
 `seed-41001665` and `linking-site-returns` passed after changes that were not aimed at them. Their bugs remain, and other seeds still show them, so each got such a seed.
+
+## The second fixes
+
+Four more testers, all models, had half an hour each. Every find is a case, and the README lists those that are open.
+
+| part | finds | caused by the fixes | open |
+| --- | --- | --- | --- |
+| eras and `recover` | 6 | 5 | 1 |
+| hosts and remote reads | 6 | 2 | 1 |
+| UTC, ports and the library | 7 | 2 | 1 |
+| PostgreSQL | 13 | 6 | 7 |
+
+One fix that stays has caused a wrong answer: `challenges_disarm_the_sound_majority` was wrong in 1 run of 25 after its own mend. It needs servers and several hosts to freeze together. The bug that the
+challenges closed needed one host's jump and an ordinary step, and failed 64 of 1,200 aimed runs.

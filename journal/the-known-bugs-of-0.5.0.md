@@ -19,7 +19,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K13 | Two PostgreSQL servers give different snapshots for one time. | partly fixed | what is left: `disk_image_answers_for_lost_commits`, `earlier_releases_takeover_has_no_gap` |
 | K14 | A minority of frozen hosts (4 of 14) may still set a site's time after its servers reboot. | fixed | `paused_servers_count_only_the_first_hosts` |
 | K15 | A server takes pins of an ended era. | fixed | bugs/eras/late-pin-revives-an-ended-era.md |
-| K16 | `recover` exits 0 with no effect, or acts after it has failed. | fixed | bugs/recover/word-stays-armed-after-its-command.md |
+| K16 | `recover` exits 0 with no effect, or acts after it has failed. | partly fixed | bugs/recover/word-stays-armed-after-its-command.md; its third form was not tried |
 | K17 | A host that `hosts --forget` retired, with exit 0, is listed again and fails `status --check`. | fixed | `forget_misses_cut_off_server` |
 | K18 | `utc` commands can give a bound or a date on too little evidence. | fixed | bugs/utc/copy-of-a-log-counts-twice.md, bugs/utc/convert-uses-another-eras-entry.md |
 | K19 | Reads are out of order. | partly fixed | `seed-510030642` and `wild_host_beside_stepped_servers` pass; left: `only-host-jumps-beside-stepped-servers` |
@@ -92,7 +92,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K86 | All stamped commits fail with 22023 for as long as a jump was. | open | `snapshot_during_jump_stops_commits` |
 | K87 | Server pods never stop until someone ends their wait by hand. | a lead, not yet tried |  |
 | K88 | A reference with a sound receiver stays `unsynchronized`, so gives no UTC. | partly fixed | left: `lone_receiver_waits_at_first_setup` |
-| K89 | UTC is refused. | partly fixed | bugs/utc/thaw-refuses-utc.md |
+| K89 | UTC is refused. | open, with no case | bugs/utc/thaw-refuses-utc.md; a fix broke four cases, and was undone |
 | K90 | Spans stay wide for 2.3 times the outage, unless an operator runs `recover --down-for`. | open | `restart_of_most_servers_stays_wide` |
 | K91 | Spans stay as wide as they grew, though most servers kept running. | open | `paused-server-returns-after-the-election` |
 | K92 | A half-width leaps from 0.08 to 4 ms. | fixed | `seed-510036359` |
@@ -127,7 +127,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K121 | Steerers are deposed with no fault: a false takeover under load, which the brief names. | open, with no case | no attempt yet |
 | K122 | 4 to 7% of the hosts of sound sites leave them, or widen, for seconds. | open, with no case | no attempt yet |
 | K123 | Healthy hosts are past 5 ms. | open | `sites-twenty-ms-apart` |
-| K124 | `./dev bench commands` fails three times of three: `status --check` exits 4. The script discards the reason. | a lead, not yet tried |  |
+| K124 | `./dev bench commands` fails three times of three: `status --check` exits 4. The script discards the reason. | did not reproduce | at its two smaller sizes; the largest was not run |
 | K125 | `bench busy` has 2.34 and 2.63 times the idle width (limit 2). Waits miss a p99 of 500 µs in Java (1,527), Rust (684) and Go (580). Replies on veth fell from 0.9 to 0.62 of chronyd's, and by AF_XDP from 1.9 to 1.38. | open, with no case | an aim for speed or scale |
 | K126 | A reference stays wide for four hours. | open | `receiver_mended_while_server_is_down` |
 | K127 | Cluster time approaches UTC at 35 to 49 ppm, not 50. With an anchor away it is 25. | open | `lean-slowed-by-jitter` |
@@ -136,7 +136,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K130 | Monitoring misses or misnames a fault. | a lead, not yet tried |  |
 | K131 | Reads are out of order after `recover --down-for` with too long a duration. | partly fixed | bugs/recover/down-for-reaches-past-the-disks-last-frame.md |
 | K132 | A `--down-for` that was true when given is applied to a later gap. | fixed | `running_recover_vouches_for_the_next_outage` |
-| K133 | `order --doubtful` can prove a false order although no list was lost. | fixed | bugs/windows/suspend-lists-a-jump-forward-as-clear.md |
+| K133 | `order --doubtful` can prove a false order although no list was lost. | partly fixed | bugs/windows/suspend-lists-a-jump-forward-as-clear.md; an older image is left, with no case |
 | K134 | A sound host reports a doubtful window, because a false floor stays in use. | open | `longer-path-hides-a-false-floor` |
 | K135 | `recover --trust-wall-clocks` is taken on disks that the operator's own `admin.toml.seen` shows to have missed an era, and on the files from `init`. | fixed | bugs/eras/slow-wall-clocks-after-a-restore.md |
 | K136 | No command ends the wait for an era. | fixed | by the unit tests of `decide` |

@@ -6,7 +6,7 @@
  * for that scope's own time. Stamps of different timescales prove nothing about each other.
  *
  * Each int result is 0 or a spanclock_error. On an error nothing is written to `out`.
- * A handle is safe to share between threads and across fork, and holds no file descriptor.
+ * A handle is safe to share between threads and across fork. Only a remote one holds descriptors.
  * Reads take no lock and never wait for the agent. A negative timeout means no limit. */
 
 #ifndef SPANCLOCK_SPANCLOCK_H
@@ -29,7 +29,7 @@ enum spanclock_error {
   SPANCLOCK_OK = 0,
   SPANCLOCK_ERR_NOT_SYNCED = 1,  /* no agent has published a span in this boot */
   SPANCLOCK_ERR_TOO_WIDE = 2,    /* the half-width is past the refusal limit */
-  SPANCLOCK_ERR_CLOCK_BREAK = 3, /* suspended, migrated or set back, and not synced since */
+  SPANCLOCK_ERR_CLOCK_BREAK = 3, /* suspended, migrated or stepped, and not synced since */
   SPANCLOCK_ERR_TIMEOUT = 4,
   SPANCLOCK_ERR_NO_PAGE = 5,    /* the page does not exist */
   SPANCLOCK_ERR_PERMISSION = 6, /* the page may not be read */
@@ -44,7 +44,7 @@ enum spanclock_error {
   SPANCLOCK_ERR_OTHER_CLUSTER = 15, /* its agent has left the cluster that this handle has read */
   SPANCLOCK_ERR_NO_UTC = 16,        /* UTC is unknown, or wider than the cluster's limit */
   SPANCLOCK_ERR_FULL = 17,          /* a writer or a queue is full, counting waits just cancelled */
-  SPANCLOCK_ERR_CLOSED = 18         /* the queue or writer is shut down, or came through a fork */
+  SPANCLOCK_ERR_CLOSED = 18         /* a queue is shut down, or a queue or writer was forked */
 };
 
 /* With `page` NULL: $SPANCLOCK_PAGE, or else /run/spanclock/page. The page's folder must exist.

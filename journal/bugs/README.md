@@ -9,19 +9,25 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Reads resumed, wrong, once clocks that had gone back caught up](eras/clocks-back-reads-resume-wrong.md)
 - [`cluster up` vouched for a wall clock that had gone back](eras/cluster-up-vouches-for-a-slow-wall-clock.md)
 - [An era began below old stamps, beside a wall clock that was hours ahead](eras/era-from-a-backup-beside-a-far-wall-clock.md)
+- [A restored lead was added to another clock than it was measured against](eras/floors-lead-is-added-to-another-clock.md)
+- [A freeze starts an era ahead of the date](eras/freeze-starts-era-ahead-of-date.md)
 - [A host rejected a restored cluster for good](eras/host-rejects-the-era-after-a-restore.md)
+- [A backup missed an era that led the date](eras/hosts-date-the-era-that-a-backup-missed.md)
 - [Hosts that couldn't read asked every site through the wait for an era](eras/hosts-flood-servers-that-wait-for-an-era.md)
 - [Disks from `init` leave a site's scope wide](eras/init-disks-leave-scope-wide.md)
 - [An interrupted first `cluster up` put stamps ahead of the date](eras/interrupted-cluster-up-leads-the-date.md)
 - [Originals that started long after their copies took no time from the hosts](eras/late-originals-refuse-the-hosts-time.md)
+- [A late pin gave a server a span of an ended era](eras/late-pin-revives-an-ended-era.md)
 - [A restored lead was lost with the one server that had the backup](eras/lead-stays-with-one-server.md)
 - [A long stop of all processes ended the era if one host was new](eras/long-stop-of-processes-ends-era.md)
 - [A long stop ended the era if no host had kept its span](eras/long-stop-without-old-hosts-ends-era.md)
 - [Originals at other addresses than their copies still went on in an ended era](eras/moved-back-originals-go-on-in-an-ended-era.md)
+- [`recover` called the newest backup an old copy](eras/newest-backup-is-called-an-old-copy.md)
 - [The last disks written gave way, and their horizon with them](eras/newest-disks-give-up-their-horizon.md)
 - [A server forgot a time that it had just regained](eras/note-keeps-lapsed-span.md)
 - [One new host cancelled the word of three old ones](eras/one-new-host-voids-three-witnesses.md)
 - [One restored disk lost the lead](eras/one-restored-disk-loses-lead.md)
+- [One server's slow wall clock passed for a lead](eras/one-slow-wall-clock-passes-for-a-lead.md)
 - [Originals began an era while every host could read](eras/originals-begin-an-era-early.md)
 - [Going back to the originals dropped a change in silence](eras/originals-drop-change-and-hosts.md)
 - [Originals went on in an era that their copies had ended](eras/originals-go-on-in-an-ended-era.md)
@@ -33,6 +39,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A restore that no host could expose gave wrong spans](eras/restore-beside-cut-off-hosts.md)
 - [Restored disks passed for current ones, beside servers that knew better](eras/restored-disks-pass-for-current.md)
 - [Starting the servers before the agents left all hosts wide](eras/servers-before-agents-stay-wide.md)
+- [Servers forgot, capped or miscounted the clocks that showed theirs to be slow](eras/servers-forget-other-clocks.md)
 - [A slow host kept restarted servers from making frames](eras/slow-host-holds-restarted-servers.md)
 - [A restore went by the servers' wall clocks alone](eras/slow-wall-clocks-after-a-restore.md)
 - [A stale host made restored servers drop their lead](eras/stale-host-voids-backups-lead.md)
@@ -46,6 +53,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A local user could hide a server from the agent beside it](feeds/local-user-hides-server-from-ntp.md)
 - [Any local user could silence the agent's NTP](feeds/ntp-local-user.md)
 - [ClockBound's clients saw "unknown" on a healthy host](feeds/segment-unknown-while-healthy.md)
+- [ClockBound's segments miss a step](feeds/segments-miss-a-step.md)
 - [Segments said "unknown" beside a far system clock, and nothing said why](feeds/segments-unknown-beside-wrong-wall-clock.md)
 - [A strict umask hid ClockBound's segments](feeds/umask-hides-segments.md)
 - [An unloaded libclockbound.so left its handler of SIGBUS in the chain](feeds/unloaded-clockbound-leaves-signal-handler.md)
@@ -95,16 +103,21 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Two wrong hosts of three set the servers' time](handbacks/two-wild-hosts-set-stepped-servers.md)
 - [Hosts that could not read crowded out the vote](handbacks/unreadable-hosts-crowd-out-the-vote.md)
 - [A wild host stays wrong beside servers that covered a step](handbacks/wild-host-beside-stepped-servers.md)
+- [A wrong minority is most of a sample](handbacks/wrong-minority-is-most-of-a-sample.md)
 
 ## hosts
 
+- [Cold hosts backed off from servers that answered](hosts/cold-hosts-back-off-from-servers-that-answer.md)
 - [Hosts of another site never found servers that had moved](hosts/far-hosts-never-find-moved-servers.md)
 - [A host that had polled fast was listed as silent](hosts/fast-poll-makes-hosts-silent.md)
+- [A first span came from the site that the host had just left](hosts/first-span-comes-from-the-site-just-left.md)
 - [Hosts never handed the time to servers that were back at their old addresses](hosts/hosts-never-follow-a-move-back.md)
 - [An idle remote handle believed one server of a site that had grown](hosts/idle-remote-trusts-withdrawn-site.md)
 - [Under a long poll, a host widened seconds after its own jump](hosts/probation-under-a-long-poll.md)
 - [A quick return to the originals dropped a change, and lost the hosts](hosts/quick-way-back-strands-hosts.md)
+- [Remote reads never left a site without frames](hosts/remote-reads-stay-with-frameless-site.md)
 - [Remote reads in a slow site's scope timed out with no fault](hosts/remote-site-read-times-out.md)
+- [A host ignored removed servers that it knew as contacts](hosts/removed-contact-leads-host-nowhere.md)
 - [The transmit stamp of a flooded copy gave wrong spans](hosts/stamp-of-a-flooded-copy.md)
 
 ## installation
@@ -209,22 +222,30 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## liars
 
+- [A remote handle believed one server after its cut had healed](liars/healed-remote-handle-believes-one-server.md)
+- [Servers believe one liar on a change that was never saved](liars/lost-change-leaves-servers-unmasked.md)
 - [Hosts kept a roster that the cluster never saved](liars/lost-change-stays-with-hosts.md)
 - [An old dispute outvoted sound servers](liars/old-dispute-outvotes-sound-servers.md)
 - [A sound server was blamed for a peer's clock](liars/sound-server-blamed-for-peers-clock.md)
 - [A new reader took one stale server's word on the roster](liars/stale-seed-is-believed-alone.md)
 - [A steerer whose counter jumped by 19 years made no frames](liars/steerers-far-counter-stops-frames.md)
+- [A thawed server vouched for its being believed alone](liars/thawed-seed-is-believed-alone.md)
+- [Remote reads in an unmasked site waited for far sites](liars/unmasked-remote-reads-wait-for-far-sites.md)
 
 ## library
 
 - [Cancelling a thread in a remote read ended the process](library/cancelled-thread-aborts-process.md)
 - [A forked child's queue closed the child's own file](library/childs-queue-closes-its-file.md)
+- [A class loader that closed failed another's load of the jar](library/closing-class-loader-fails-anothers-load.md)
 - [C++ errors from another shared library weren't recognised](library/cpp-error-code-across-libraries.md)
 - [A C++ timeout of `seconds::max()` ran out at once](library/cpp-longest-timeout-runs-out-at-once.md)
 - [A cut page ends a reader that blocks SIGBUS](library/cut-page-ends-masked-reader.md)
 - [A page that was cut short gave a span in 1970, or ended the reader](library/cut-page-gives-wrong-span.md)
+- [A deleted page failed the reads of other threads](library/deleted-page-fails-reads-of-other-threads.md)
 - [A watchdog stayed on a deleted page, and missed doubtful windows](library/doubtful-misses-a-new-page.md)
 - [A fake clock called a scope that it lacks `NOT_SYNCED`](library/fake-clock-calls-a-lacking-scope-not-synced.md)
+- [A thread's first id ended a process that had no memory](library/first-id-aborts-without-memory.md)
+- [gold could not link the carried library](library/gold-cannot-link-carried-library.md)
 - [A thread that was held up erased its handle's memory of a step](library/held-up-thread-erases-readers-memory.md)
 - [An idle handle counted a covered step twice](library/idle-handle-counts-covered-step-again.md)
 - [A thread's ids fell between two copies of the library](library/ids-fall-between-wheel-and-c-library.md)
@@ -234,10 +255,13 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [The jar could be loaded only six times in one JVM](library/java-redeploys-run-out-of-static-tls.md)
 - [Virtual threads used up Java's direct memory](library/java-virtual-threads-direct-memory.md)
 - [Java's writer stayed locked after a stack overflow](library/java-writer-hangs-after-stack-overflow.md)
+- [A merger under `timeout` lost acknowledged events](library/merger-under-timeout-loses-events.md)
 - [A merger whose reader had stalled ignored every signal](library/merger-with-stalled-reader-ignores-sigterm.md)
 - [A jump of the merger's clocks shut out sound writers](library/mergers-jump-shuts-out-sound-writers.md)
 - [Any local user could make a restarted agent blank its page](library/page-read-lock.md)
+- [A library that patchelf had changed crashed the next copy](library/patchelf-crashes-next-copy-of-library.md)
 - [pip packed the old library after a change under `src/`](library/pip-from-a-checkout-keeps-the-old-library.md)
+- [A pool's thread kept every class loader](library/pooled-thread-keeps-every-class-loader.md)
 - [Closing a Python clock could miss a wait](library/python-close-misses-a-wait.md)
 - [Ctrl-C didn't end Python's remote read](library/python-remote-read-ignores-ctrl-c.md)
 - [Python's remote read never ended on a slow path](library/python-remote-read-never-ends-far-away.md)
@@ -251,6 +275,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Remote reads in a site's scope timed out while another site stood in](library/remote-site-read-hangs-while-away.md)
 - [A Rust `staticlib` lacked the carried library](library/rust-staticlib-lacks-the-library.md)
 - [A waker's panic hung all later Rust waits](library/rust-waker-panic-hangs-later-waits.md)
+- [A second class loader can't use the jar beside a `noexec` temporary folder](library/second-class-loader-fails-on-read-only-tmp.md)
 - [A small jump made a handle forget what its clocks had done](library/small-jump-erases-readers-memory.md)
 - [A statically linked Go program aborted before `main`](library/static-go-program-aborts-at-start.md)
 - [A step back made a handle cover an earlier step twice](library/step-back-counts-covered-step-again.md)
@@ -264,12 +289,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 ## load
 
 - [Hosts asked too soon in a flood that followed a busy spell](load/flood-after-a-busy-spell.md)
+- [A flood that named the cluster crowded out commands](load/flood-crowds-out-commands.md)
 - [Hosts took a flood for a crash](load/flood-onset.md)
 - [A flood of about twenty times capacity passes 5 ms](load/flood-past-five-ms.md)
 - [The fuzzer of the hosts' table got no answer to a request](load/fuzzer-expects-an-answer-to-every-request.md)
 - [Hosts kept to dead servers when half of a busy site died](load/half-of-a-busy-site-dies.md)
 - [With a long poll, servers had no pace to ask for](load/hurried-hosts-of-a-long-poll.md)
 - [What waited for one peer stopped datagrams to all](load/one-peer-fills-a-socket.md)
+- [Replies that filled a slow link's queue crowded out heartbeats](load/replies-crowd-out-heartbeats.md)
 
 ## membership
 
@@ -331,6 +358,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Dead hosts raised no alert at Prometheus's defaults](monitoring/hosts-alert-never-fires-at-default-scrape.md)
 - [A server with a hung disk looked healthy](monitoring/hung-disk-looks-healthy.md)
 - [The last site was lost in silence](monitoring/last-site-is-lost-in-silence.md)
+- [Long frames raised SpanclockSiteLost](monitoring/long-frames-raise-site-lost.md)
 - [An outage's width was called distance](monitoring/outage-width-is-called-geography.md)
 - [A restart blamed sound oscillators](monitoring/restart-blames-sound-oscillators.md)
 - [A server whose file named another site than the roster went unnamed](monitoring/server-in-wrong-site-is-not-named.md)
@@ -350,6 +378,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 - [ATTACH failed beside a default partition](postgres/attach-beside-default-partition-fails.md)
 - [The manual's ATTACH changed a snapshot](postgres/attach-changes-snapshot.md)
+- [A base backup from before the update had no gap](postgres/backup-from-before-the-update-has-no-gap.md)
 - [The update stopped a backup role's dumps](postgres/backup-role-cannot-dump.md)
 - [A hand-made trigger dropped committed rows](postgres/before-trigger-drops-rows.md)
 - [A brief jump of a host's clocks stopped commits for minutes](postgres/brief-jump-stops-commits-for-minutes.md)
@@ -372,6 +401,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A discard without a clock refused nothing](postgres/discard-without-clock-refuses-nothing.md)
 - [A subscription that had lost its tables changed a snapshot](postgres/dormant-subscription-changes-snapshot.md)
 - [Dropped databases used up early release](postgres/dropped-databases-keep-slots.md)
+- [The note of a dropped extension didn't survive a dump](postgres/dropped-extension-and-dumps.md)
 - [A dump lost a promotion's gap](postgres/dump-after-promotion-loses-gap.md)
 - [A dump beside an ATTACH lost the rows](postgres/dump-beside-attach-loses-rows.md)
 - [A dump beside `COPY FREEZE` restored to an unusable database](postgres/dump-beside-copy-freeze-is-unusable.md)
@@ -384,6 +414,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [An empty ledger lost txn, and the dump didn't restore](postgres/empty-ledger-without-txn-breaks-restore.md)
 - [A restore that has ended takes no publisher's rows](postgres/ended-restore-stops-subscription.md)
 - [A restore that brought no stamps lost a promotion's gap](postgres/failed-restore-loses-promotions-gap.md)
+- [Finds in the fixes for version 4](postgres/finds-in-the-fixes-for-version-4.md)
 - [A subscriber's first copy beside an ATTACH was empty](postgres/first-copy-beside-attach-is-empty.md)
 - [A first use of the clock beside a dump lost the promotion's gap](postgres/first-use-beside-dump-loses-gap.md)
 - [A subscriber that followed a scope stamped backwards](postgres/followed-scope-stamps-backwards.md)
@@ -423,6 +454,8 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A migration that renamed a value and then added a column was refused](postgres/rename-then-new-column-is-refused.md)
 - [Reopening a gap beside `use_scope` took an older one](postgres/reopening-beside-use-scope-takes-older-gap.md)
 - [Reopening a gap reopened older ones](postgres/reopening-gap-reopens-older-ones.md)
+- [Reopening a promotion reopened a backup's gap too](postgres/reopening-takes-a-copys-gap.md)
+- [Restores that differed passed for whole](postgres/restore-passes-for-whole.md)
 - [A restore computed a generated column anew](postgres/restore-recomputes-generated-column.md)
 - [A restore that lacked the gaps answered for discarded times](postgres/restore-with-the-stated-right-loses-gaps.md)
 - [A restored database took old numbers from anyone](postgres/restored-database-takes-old-numbers.md)
@@ -440,6 +473,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Two subscribers get the same numbers](postgres/second-subscriber-shares-first-ones-numbers.md)
 - [A subscriber that was seeded from a dump stays closed](postgres/seeded-subscriber-stays-closed.md)
 - [read_at didn't wait for the synchronous standby](postgres/snapshot-skips-synchronous-standby.md)
+- [The manifest refused sound dumps and restores](postgres/sound-restore-loses-its-past.md)
 - [A standby's dump beside a schema's rename lacked rows](postgres/standby-dump-beside-schema-swap.md)
 - [A dump beside a schema's swap, which was taken back, lacked rows](postgres/standby-dump-beside-swap-and-back.md)
 - [A standby's dump beside VACUUM FULL lacked a commit, and its gap](postgres/standby-dump-beside-vacuum-full.md)
@@ -462,6 +496,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Temporary objects took a whole ledger](postgres/temporary-objects-take-ledger.md)
 - [A temporary type took a ledger's column](postgres/temporary-type-drops-column.md)
 - [A slot with two_phase changed a former subscriber's snapshot](postgres/two-phase-slot-changes-snapshot.md)
+- [An unrelated column named txn stopped all snapshots](postgres/unrelated-txn-column-stops-snapshots.md)
 - [The update deadlocked with writers](postgres/update-deadlocks-with-writers.md)
 - [The update ran an owner's code as the superuser](postgres/update-runs-owners-code.md)
 - [A subscriber's update never got its locks](postgres/update-starves-on-subscriber.md)
@@ -475,7 +510,10 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 ## recover
 
 - [Servers that are cut off keep `--trust-hosts` for good](recover/cut-off-servers-trust-hosts-for-good.md)
+- [A `--down-for` that the servers' own disks refuted was cut to fit, and used](recover/down-for-reaches-past-the-disks-last-frame.md)
 - [`recover --down-for` removed servers and didn't say so](recover/failed-word-hides-removal.md)
+- [A server that only votes obeyed a false `recover`](recover/false-recover-at-a-voter.md)
+- [A frozen server obeyed a `recover` that had ended](recover/frozen-server-obeys-a-lapsed-recover.md)
 - [Searching hosts hid a working majority from `recover`](recover/hasty-recover-between-long-frames.md)
 - [A late datagram armed a refused `recover` again](recover/late-request-rearms-refused-recover.md)
 - [One lost reply wasted `recover --down-for` for a whole site](recover/lost-reply-wastes-down-for.md)
@@ -500,11 +538,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A survivor without seats blocked an election](recover/seatless-survivor-blocks-election.md)
 - [Spans widened for good after `recover`](recover/spans-widen-for-good-after-recover.md)
 - [`status` named `--down-for` where it did nothing](recover/status-names-a-useless-word.md)
+- [`status` named commands that could not help](recover/status-names-down-for-after-a-power-cut.md)
+- [A true `--down-for` narrowed nothing after a short restart](recover/true-down-for-narrows-nothing.md)
 - [`recover --trust-hosts` said that two sound hosts disagree](recover/trust-hosts-calls-sound-hosts-apart.md)
 - [`--trust-hosts` took the time of hosts that were off](recover/trust-hosts-counts-hosts-that-are-off.md)
 - [`--trust-hosts` took two hosts that were 300 ms apart](recover/trust-hosts-takes-two-that-disagree.md)
 - [`recover` with a word waited for a whole campaign](recover/word-outlasts-recovers-timeout.md)
 - [`recover --down-for` told of a width that it had just ended](recover/word-reports-width-it-has-ended.md)
+- [A word stayed armed after its command had ended](recover/word-stays-armed-after-its-command.md)
 
 ## replays
 
@@ -516,17 +557,23 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A replay carried out a refused `recover`](replays/refused-recover-replayed.md)
 - [One late request made a host a `duplicate`](replays/replayed-card.md)
 - [A replayed `--forget` hid a dead host](replays/replayed-forget.md)
+- [A replayed query got a larger reply at a forged address](replays/replayed-query-gets-a-larger-reply.md)
 
 ## scopes
 
+- [`recover` gave up the step to level 4](scopes/all-disks-go-back-past-level-4.md)
+- [Another site's lost change took a host's region away](scopes/another-sites-lost-change-takes-the-region.md)
 - [A birth's tie is in the wrong era](scopes/birth-tie-in-the-wrong-era.md)
 - [A claim on the cluster's scope would spoil a voter's disk](scopes/claim-on-the-clusters-scope.md)
 - [A congested link to other sites cost a site its own scope](scopes/congested-wan-costs-a-site-its-scope.md)
 - [One anchor's lost route cost a site of two its own scope](scopes/cut-off-anchor-costs-a-site-its-scope.md)
 - [No word could narrow a site with an even number of servers](scopes/even-site-takes-no-word.md)
 - [Hosts took up to 38 s to join a new region](scopes/host-site-slow-to-join-region.md)
+- [Hosts and remote reads stayed with sites that lacked their region](scopes/hosts-stay-with-sites-that-lack-their-region.md)
 - [A brisk scope's new era began below its last](scopes/lead-of-a-brisk-scope.md)
 - [Hosts never found their region among more than eight sites](scopes/region-beyond-eight-sites-never-found.md)
+- [A restarted agent shunned its own cut-off site](scopes/restarted-agent-shuns-its-cut-off-site.md)
+- [A restored site began its era below the cluster's date](scopes/restored-site-begins-below-the-clusters-date.md)
 - [At level 4, a scope began anew without allowing for its past](scopes/scopes-that-lose-their-past.md)
 - [A past lie kept a sound anchor from its pins](scopes/seed-64017589.md)
 - [One quick exchange made a site seem to lag](scopes/seed-64022164.md)
@@ -538,6 +585,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A run of lost packets with a long poll](scopes/seed-71016598.md)
 - [After a lag, each lost reply stopped frames for a second](scopes/seed-71021497.md)
 - [A slow liar in a site of two leaves spans wide for seconds](scopes/seed-91003277.md)
+- [A site that reboots in a cut refuses reads in its own scope](scopes/site-that-reboots-in-a-cut-refuses.md)
 - [A slow peer leaves its site's scope unpinned](scopes/slow-peer-unpins-site-scope.md)
 
 ## steering
@@ -552,6 +600,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Long frames made hosts ignore their poll](steering/long-frames-void-the-poll.md)
 - [A site that was lost in a congestion left the others wide for good](steering/lost-site-freezes-passing-width.md)
 - [Anchors that missed a long frame waited for the next](steering/missed-anchors-wait-for-long-frames.md)
+- [One cut link widened a site, if there was a second](steering/one-cut-link-widens-a-site-beside-another.md)
 - [Starting an agent dropped a span that readers covered](steering/restart-drops-covered-span.md)
 - [One anchor that had jumped back stopped the frames for good](steering/seed-131010595.md)
 - [A host refused four reads at a small `refuse_ms`](steering/seed-132005542.md)
@@ -562,22 +611,30 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Seven seeds of the swarm](steering/seeds-from-142000001.md)
 - [Hosts stayed with cut-off servers between long frames](steering/site-cut-off-between-long-frames.md)
 - [With slow frames, a server in doubt found no witness](steering/slow-frames-leave-no-witness.md)
+- [A slow server turned sound, and the other site paid](steering/slow-server-turns-sound-and-widens-the-others.md)
 - [A site that split in two had no anchor to fit the others around](steering/split-site-has-no-leading-anchor.md)
 - [Takeovers added up while a site was away](steering/takeovers-add-up-while-a-site-is-away.md)
+- [An anchor that is never pinned asks its hosts for good](steering/unpinned-anchor-asks-hosts-for-good.md)
 - [Two waits grew with `frame_ms`](steering/waits-that-grew-with-the-frame.md)
 
 ## steps
 
 - [A covered freeze starts a late probation](steps/covered-freeze-starts-a-late-probation.md)
+- [Frozen servers resume below later reads](steps/frozen-servers-resume-below-later-reads.md)
 - [A late request clears a freeze](steps/late-request-clears-a-freeze.md)
+- [A late window makes a half-width leap](steps/late-window-widens-a-covered-span.md)
 - [Steps of the wall clocks, 200 ms apart, end the era in one site](steps/makestep-one-machine-at-a-time.md)
+- [A quick step back hides a freeze from a running agent](steps/quick-step-back-hides-a-freeze.md)
 - [Remote readers count as no hosts](steps/remote-readers-count-as-no-hosts.md)
 - [Restarted servers believe that there are no hosts](steps/restart-forgets-the-hosts.md)
 - [Stepping the only server ends the era](steps/safe-stepping-ends-era-of-one-server.md)
 - [With the agent down, a step back of the wall clock hid a later one forward](steps/step-back-hides-step-forward.md)
+- [A step of one of two servers and half the hosts leaves all wide](steps/step-of-one-server-and-half-the-hosts.md)
+- [A step of two sites' servers ends the era beside two hosts](steps/step-of-two-sites-beside-two-hosts-ends-era.md)
 - [Two steps that no handle saw hide a freeze](steps/steps-that-no-handle-saw.md)
 - [Wall steps on two sites, 220 ms apart, end the era](steps/steps-within-250-ms-end-era.md)
 - [Daemons keep their time across steps that they did not see](steps/stopped-servers-miss-a-freeze.md)
+- [Two sites and a host that are frozen together clear their step](steps/two-sites-and-a-host-frozen-together.md)
 - [A step of every wall clock ended the era, with two sites](steps/wall-step-on-two-sites-ends-era.md)
 - [A step of every wall clock left one of two sites wide](steps/wall-step-on-two-sites-too-wide.md)
 - [A woken agent's old step clears a freeze](steps/woken-agents-old-step-clears-a-freeze.md)
@@ -585,6 +642,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 ## strays
 
 - [A change reached only a stray, and exited 0](strays/change-reaches-only-a-stray.md)
+- [Strays that made more changes captured a host](strays/changes-make-strays-outnumber-the-cluster.md)
 - [A command gave its change to a stray](strays/command-prefers-stray-to-cluster.md)
 - [Emptied servers brought a stray's time and roster back in their notes](strays/emptied-servers-keep-their-notes.md)
 - [A stray with a member's name hid that member](strays/namesake-hides-the-member.md)
@@ -600,6 +658,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A stray stalls `recover` after a restore at new addresses](strays/stray-stalls-recover-after-restore.md)
 - [A recovered stray took a change while the cluster was between steerers](strays/stray-takes-change-during-takeover.md)
 - [A stray with a member's name took the commands](strays/stray-with-reused-name-captures-commands.md)
+- [Takeovers let strays outnumber the cluster](strays/takeovers-make-strays-outnumber-the-cluster.md)
 - [`member wait-to-stop` went by a stray](strays/wait-to-stop-goes-by-a-stray.md)
 
 ## upgrades
@@ -619,7 +678,9 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 ## utc
 
 - [`utc convert` skipped blank lines](utc/convert-skips-blank-lines.md)
+- [`utc convert` used another era's entry](utc/convert-uses-another-eras-entry.md)
 - [A copy of a log counted as a second server](utc/copy-of-a-log-counts-twice.md)
+- [A cut-off host keeps a wrong UTC](utc/cut-off-host-keeps-a-wrong-utc.md)
 - [A dismissed reference voted for itself](utc/dismissed-reference-returns.md)
 - [A dismissed reference went on logging](utc/dismissed-while-cut-off.md)
 - [Logs that had ended misplaced a site's stamps](utc/ended-logs-misplace-a-sites-stamps.md)
@@ -631,9 +692,13 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A list of stamps was taken for a log](utc/list-of-stamps-is-taken-for-a-log.md)
 - [With `local`, pulses hid a step that chronyd noticed](utc/local-pulses-hide-a-noticed-step.md)
 - [Logs that could not be read were skipped](utc/log-is-passed-over.md)
+- [The log kept a withdrawn offset](utc/log-keeps-withdrawn-offset.md)
+- [A lone receiver waits at a first setup](utc/lone-receiver-waits-at-first-setup.md)
 - [With long frames, time never leaned toward UTC](utc/long-frames-never-lean-to-utc.md)
 - [A `makestep` that failed unnoticed](utc/makestep-without-the-clock.md)
 - [A mended receiver stays wide for hours](utc/mended-receiver-stays-wide-for-hours.md)
+- [Samples with no noise kept a reference from voting](utc/noiseless-samples-keep-reference-wide.md)
+- [An NTP source's even `filter` blurred a step](utc/ntp-filter-blurs-a-step.md)
 - [A compressed log of the day before stopped a report](utc/packed-day-before-stops-report.md)
 - [A paused log of UTC held the past day's file](utc/paused-log-holds-past-day.md)
 - [A paused server missed a step before chronyd's first update](utc/paused-server-misses-step-before-first-update.md)
@@ -663,11 +728,15 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A step back misplaced another source's measurement](utc/step-back-misplaces-other-source.md)
 - [A step before chronyd's first update misnumbered the pulses](utc/step-before-first-update-misnumbers-pulses.md)
 - [A step that stayed in chronyd's fit](utc/step-outlasts-the-widening.md)
+- [UTC was refused after all servers thawed](utc/thaw-refuses-utc.md)
 - [A thawed server put UTC off by the freeze](utc/thawed-server-misplaces-utc.md)
 - [Cluster time ran away from UTC](utc/time-runs-away-from-utc.md)
 - [A packed log that could not be opened was passed over](utc/unreadable-packed-log-is-passed-over.md)
+- [A step while the server was down passed for drift](utc/unwatched-step-passes-for-drift.md)
 - [Dates were 27 s off in a `right/` time zone](utc/utc-dates-in-right-zone.md)
 - [Archiving the log lost entries](utc/utc-log-moved-while-open.md)
+- [`status` called wide references missing](utc/wide-references-are-called-missing.md)
+- [A wide source numbered pulses](utc/wide-source-numbers-pulses.md)
 - [A withdrawal that no server sent](utc/withdrawal-is-lost.md)
 
 ## windows
@@ -679,10 +748,13 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Clocks that jumped forward and back got a window that missed every wrong span](windows/jump-and-back-ends-window-early.md)
 - [A small jump during a long cut gets no window](windows/jump-while-cut-off-no-window.md)
 - [A jumped host hides in a stepped server's span](windows/jumped-host-hides-in-a-stepped-servers-span.md)
+- [A lost list hides a jump forward](windows/lost-list-hides-a-jump.md)
 - [A new era hid a freeze from a host that read only in its site's scope](windows/new-era-hides-freeze-in-a-narrower-scope.md)
+- [A new era lists a jump as clear](windows/new-era-lists-a-jump-as-clear.md)
 - [A reader of a replaced page outlasts the window](windows/reader-of-replaced-page-outlasts-window.md)
 - [A region that returns lists a jump as clear](windows/region-that-returns-lists-a-jump-as-clear.md)
 - [A restart after a wall step hid a window](windows/restart-after-wall-step-no-window.md)
+- [A restart ends an open window early](windows/restart-ends-an-open-window-early.md)
 - [A restart hid a freeze that showed only in the site's scope](windows/restart-hides-site-scope-window.md)
 - [A restart left a doubtful window open for good](windows/restart-leaves-window-open.md)
 - [`order` proved a false order in a site whose time was far from the cluster's](windows/site-far-from-cluster-time.md)
