@@ -15,7 +15,7 @@ To see whether they bite, we built the same draws into 0.5.0.
 | an unsaved change beside a lost one | 3 | none of about 50 by a lost change |
 
 The first versions caught only row 9. The command waits a second for silent seeds before it acts, and a steerer's round between near sites is too short to hit. So those links are now slowed first.
-We also guessed that the hosts' vote begins only after the election, and held the sound hosts back for up to 1.25 s. It begins sooner, so 8 of 2,000 seeds then broke the assumption on hosts that are heard, and gave wrong answers. They now ask within 0.94 s.
+We also guessed that the hosts' vote begins only after the election, and held the sound hosts back for up to 1.25 s. It begins sooner, so 8 of 2,000 seeds then broke the assumption on hosts that are heard, and gave wrong answers. They now ask within 0.94 s, and one of those seeds is the open case `sound-hosts-miss-the-vote`.
 
 On the fixed code the draws found a wrong answer at level 4 (seed 101, a scope's era by the cluster's date), and that cut-off hosts still take their region from an unsaved roster.
 
@@ -36,3 +36,4 @@ On the fixed code the draws found a wrong answer at level 4 (seed 101, a scope's
 A tester, a model who wrote none of this, read these changes. It found the excuse for steps too wide, since that took any jump, and we narrowed it. It also noted that the check of windows asks for less than the promise, which its header now says.
 Four cases left the open list by these changes and by no fix: `hosts-stay-with-a-slow-site-up-to-2.5-ms`, `only-timed-site-freezes-beside-a-voter` and two of the `judge-*`.
 `seed-41001665` stopped failing at forty seeds, perhaps through the quicker first span. `linking-site-returns` and `seed-143007822` got other seeds, since their bugs remain.
+Seed 57 fails at level 4, as it did on 0.5.0. It passed on two builds between, with no fix aimed at it.

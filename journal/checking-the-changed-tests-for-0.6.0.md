@@ -32,3 +32,13 @@ script that first showed its bug. It had written none of them. It read them, and
 | The other new cases. | Over 90 equal their scripts but for imports and comments. The rest differ in wording, shared code or scene setting, and two no longer pass on an error. |
 
 No judge and no existing scenario changed.
+
+## The second fixes
+
+Four models that wrote none of these changes read them, and ran nothing. [The judge's](aiming-the-swarm.md#the-judge) are listed apart. They found these weaker:
+
+- `test_only_the_last_promotion_s_gap_is_reopened` commits once after its base backup. Its old scene is now refused, which the changelog says.
+- `Decide.FollowsTheTable` expects a longer wait in two rows, and `hosts_ahead_test` allows a second for a challenge. Each follows a fix's cost.
+- `noiseless_samples_keep_reference_wide` has noise until its scene is set. It had never set one.
+- `takeovers_make_strays_outnumber_the_cluster` sets no scene if hosts that never meet the strays are past its limit too.
+- The unit test of the deleted shelf is gone.

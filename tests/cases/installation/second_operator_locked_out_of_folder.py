@@ -30,7 +30,7 @@ with World() as w:
         ).returncode
 
     w.init(dict.fromkeys(SERVERS, "east"))
-    shutil.copytree(w.dir / "prod", shared, ignore=shutil.ignore_patterns(".lock"))
+    shutil.copytree(w.dir / "prod", shared, ignore=shutil.ignore_patterns(".lock", "*.new"))
     w.start(*SERVERS)
     w.healthy()
     w.dir.chmod(0o755)

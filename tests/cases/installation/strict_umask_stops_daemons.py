@@ -18,7 +18,11 @@ with World() as w:
     w.init(dict.fromkeys(["s1", "s2", "s3"], "east"))
     etc.mkdir()
     for folder in ("servers/s1", "hosts/east"):
-        shutil.copytree(w.dir / "prod" / folder, home / Path(folder).name)
+        shutil.copytree(
+            w.dir / "prod" / folder,
+            home / Path(folder).name,
+            ignore=shutil.ignore_patterns("*.new"),
+        )
     for step in steps:
         subprocess.run(step.replace("/etc/spanclock", str(etc)).split(), cwd=home, check=True)
     public = sorted(file.name for file in etc.iterdir() if file.stat().st_mode & 0o004)

@@ -32,7 +32,7 @@ with World() as w:
     w.start(*S)
     w.host("h1", "east")
     w.healthy()
-    shutil.copytree(prod / "hosts/east", stolen)
+    shutil.copytree(prod / "hosts/east", stolen, ignore=shutil.ignore_patterns("*.new"))
 
     def keys():
         return {path: path.read_bytes() for path in prod.rglob("*.keys")}

@@ -20,7 +20,7 @@ with World() as w:
     w.start(*S)
     w.healthy()
     source, machine = w.dir / "prod/hosts/east", w.dir / "machine"
-    shutil.copytree(source, machine)
+    shutil.copytree(source, machine, ignore=shutil.ignore_patterns("*.new"))
     handle, codes, over = ctypes.c_void_p(), collections.Counter(), []
     assert (
         LIB.spanclock_remote_open(

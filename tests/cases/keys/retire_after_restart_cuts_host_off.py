@@ -19,7 +19,7 @@ with World() as w:
     w.software_clocks()
     w.init(dict.fromkeys(S, "east"))
     own = w.dir / "h3-files"  # the other nodes read theirs from prod/
-    shutil.copytree(w.dir / "prod/hosts/east", own)
+    shutil.copytree(w.dir / "prod/hosts/east", own, ignore=shutil.ignore_patterns("*.new"))
     w.start(*S)
     for h in H:
         w.host(h, "east")

@@ -15,7 +15,7 @@ with World() as w:
     w.start(*S)
     w.healthy()
     source, machine = w.dir / "prod/hosts/east", w.dir / "machine"
-    shutil.copytree(source, machine)
+    shutil.copytree(source, machine, ignore=shutil.ignore_patterns("*.new"))
 
     def read() -> int:
         handle, span = ctypes.c_void_p(), (ctypes.c_int64 * 2)()

@@ -18,7 +18,7 @@ with World() as w:
     w.host("h1", "east")
     w.healthy()
     source, machine = w.dir / "prod/hosts/east", w.dir / "machine"
-    shutil.copytree(source, machine)
+    shutil.copytree(source, machine, ignore=shutil.ignore_patterns("*.new"))
     handle, last = ctypes.c_void_p(), [None]
     assert (
         LIB.spanclock_remote_open(

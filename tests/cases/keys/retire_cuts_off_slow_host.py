@@ -21,7 +21,7 @@ with World() as w:
     w.software_clocks()
     w.init(dict.fromkeys(S, "east"))
     own = w.dir / "slow-files"  # the other nodes read theirs from prod/
-    shutil.copytree(w.dir / "prod/hosts/east", own)
+    shutil.copytree(w.dir / "prod/hosts/east", own, ignore=shutil.ignore_patterns("*.new"))
     if sys.argv[1:] != ["control"]:
         (own / "agent.toml").write_text("poll_ms = 10000\n" + (own / "agent.toml").read_text())
     w.start(*S)

@@ -22,7 +22,7 @@ with World() as world:
     files = world.dir / "prod/hosts/east"
     for host in ("kept", "missed"):
         # A folder for each stands for its machine, so that both call their page the same.
-        machine = shutil.copytree(files, world.shm / host)
+        machine = shutil.copytree(files, world.shm / host, ignore=shutil.ignore_patterns("*.new"))
         argv = [BIN / "spanclock-agent", "--config", "agent.toml", "--page", "page"]
         argv += ["--name", host if control else "image"]
         argv += ["--listen", f"{world.real}.{world.number(host)}:0"]

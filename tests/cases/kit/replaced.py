@@ -25,7 +25,7 @@ def judge_a_host_that_meets_strays(takeovers: int, changes: int) -> None:
         w.healthy()
         for name in H:
             w.host(name, "east")
-        shutil.copytree(w.dir / "prod", w.dir / "old")
+        shutil.copytree(w.dir / "prod", w.dir / "old", ignore=shutil.ignore_patterns("*.new"))
         for old, new in zip(OLD, NEW):
             w.join(new, "east")
             must("member", "remove", old)
@@ -44,6 +44,6 @@ def judge_a_host_that_meets_strays(takeovers: int, changes: int) -> None:
         time.sleep(20)
         widths = {who: round((high - low) / 2e6, 2) for _, _, low, high, who in list(w.reads)}
         if widths["h1"] > 2:
-            until(lambda: max(widths["h2"], widths["h3"]) < 1, 0.1, f"all are wide: {widths}")
+            until(lambda: max(widths["h2"], widths["h3"]) < 2, 0.1, f"all are wide: {widths}")
         said = f"20 s after h1 reaches the strays, the half-widths are {widths} ms"
         verdict(widths["h1"] > 2, said)
