@@ -37,3 +37,5 @@ A tester, a model who wrote none of this, read these changes. It found the excus
 Four cases left the open list by these changes and by no fix: `hosts-stay-with-a-slow-site-up-to-2.5-ms`, `only-timed-site-freezes-beside-a-voter` and two of the `judge-*`.
 `seed-41001665` stopped failing at forty seeds, perhaps through the quicker first span. `linking-site-returns` and `seed-143007822` got other seeds, since their bugs remain.
 Seed 57 fails at level 4, as it did on 0.5.0. It passed on two builds between, with no fix aimed at it.
+
+`longer-route-widens-a-region` was replaced by another scene of that kind, once the third site for a region had mended it.
