@@ -2,8 +2,7 @@
 
 A reviewer, a model that wrote none of these arguments, read them and ran nothing. None of its rules has been tried yet.
 
-
-By reading only. No rule here was built or run. All 20 cases of the 15 bold rows are covered, and packet stamps.
+All 20 cases of the 15 bold rows are covered, and packet stamps.
 
 ## Refuted: the two runs do not look alike
 

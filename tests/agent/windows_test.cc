@@ -244,7 +244,7 @@ Span cut_off_and_jump_there_and_back(Site& site, Duration by) {
 TEST(Windows, AJumpBackHidesNoJumpForwardBeforeIt) {
   for (const Duration cut : {0s, 2s, 3s, 4s}) {
     Site site(3, 1);
-    FakeHost& host = site.hosts[0];
+    const FakeHost& host = site.hosts[0];
     const Span wrong = cut_off_and_jump_there_and_back(site, 3s);
     site.run(cut);
     site.loss = 0;
