@@ -10,3 +10,6 @@ Seed 158 at level 4 then showed another form. A false floor made a far site look
 It now asks all contacts afresh. Seeds 620000738 and 738419155 also start wide beside a false floor, for under a second, and this does not mend them.
 
 **Tests.** `first-span-comes-from-the-site-just-left`; tests/sim/regressions/first-choice-by-a-false-floor.toml.
+
+**Weighing the sites afresh did not mend the false floor's form.** Of 400 seeds of `first-choice-by-a-false-floor`, the same 68 fail with that line and without it, so seed 158 had passed by chance.
+The scenario is now an open case at seed 1, and the line has no test.
