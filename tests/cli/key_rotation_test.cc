@@ -47,7 +47,8 @@ TEST(KeyRotation, TakesNoSilenceForConsent) {
 
 TEST(KeyRotation, AWriteThatFailsIsNoRefusal) {
   const TestCluster cluster({.hosts = 0});
-  const Ran ran = run({"bash", "-o", "pipefail", "-c",
+  // The thread sanitizer would write a temporary file before `main`.
+  const Ran ran = run({"env", "TMPDIR=/dev/null", "bash", "-o", "pipefail", "-c",
                        R"((ulimit -f 0; exec "$0" key rotate add --dir "$1") 2>&1 | cat >&2)",
                        program("spanclock"), cluster.dir()});
   EXPECT_TRUE(ended(ran, 3, "File too large"));
