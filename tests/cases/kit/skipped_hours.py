@@ -15,6 +15,7 @@ import threading
 import time
 from pathlib import Path
 
+import dates
 import pulses
 import references
 from references import S
@@ -46,7 +47,8 @@ OTHERS = r"""
 Path("skip").write_bytes(bytes(16))
 skipped = (ctypes.c_int64 * 2).from_buffer(mmap.mmap(os.open("skip", os.O_RDWR), 16))
 Path("shim.c").write_text(
-    references.SHIM.replace("static void shift(", SKIPPED)
+    dates.SHIM.replace("static void shift(", SKIPPED)
+    .replace("open(SHIFT,", 'open("/run/t/shift",')
     .replace("ns + *by", "ns + all")
     .replace("  if (ns) *t", "  const long all = *by + *skipped();\n  if (ns) *t")
     .replace("COARSE) shift(t);", "COARSE) shift(t);" + OTHERS)
