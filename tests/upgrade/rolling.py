@@ -2,6 +2,7 @@
 """rolling.py OLD_BUILD BUILD LEVEL: upgrades and rolls back one node at a time, under load, and
 ends at that feature level."""
 
+import re
 import shutil
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from utc_reference import stand_in_for_chronyd
 OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
 LEVEL = int(sys.argv[3])
 OWN_SCOPES_LEVEL = 4
+DISK_WITH_VOTES = b"SPANDISK" + (4).to_bytes(4, "little")
 REGION = "north"
 
 
@@ -88,20 +90,25 @@ def change_while_mixed(nodes: Nodes) -> None:
 
 def roll_back_too_late(nodes: Nodes, name: str, lone_in: str | None) -> None:
     state = nodes.folder / "servers" / name / "data/state"
+    # A voter's disk has a later format than that release reads. Its scopes are healthy as soon as
+    # a majority have saved their votes, which this server need not be among.
+    eventually(lambda: state.read_bytes().startswith(DISK_WITH_VOTES), f"{name} saves its votes")
     nodes.stop(name)
-    # A voter's disk has a later format than that release reads.
-    for kept, remedy in (("its disk and note", "run the release that wrote it"),
-                         ("nothing", "upgrade this server")):
+    notes = list(Path(nodes.manifest["runtime_dir"]).rglob(f"*-{name}.note"))
+    by_format, by_level = "run the release that wrote it", "upgrade this server"
+    # The note names the level if the server stopped while it was saving a change.
+    for kept, remedy, then_lost in (("its disk and note", f"{by_format}|{by_level}", notes),
+                                    ("its disk", by_format, [state]),
+                                    ("nothing", by_level, [state, *notes])):
         before = state.exists() and state.read_bytes()
         nodes.start(OLD, name)
-        eventually(lambda: remedy in nodes.admin(THIS, "status").stdout,
+        eventually(lambda: re.search(remedy, nodes.admin(THIS, "status").stdout),
                    f"a server of the old release that kept {kept} says why it waits")
         expect(nodes.admin(THIS, "status", "--check").returncode == 4, "the check fails")
         nodes.stop(name)
         expect(not before or state.read_bytes() == before, "it leaves the disk alone")
-        state.unlink(missing_ok=True)
-        for note in Path(nodes.manifest["runtime_dir"]).rglob(f"*-{name}.note"):
-            note.unlink()
+        for file in then_lost:
+            file.unlink(missing_ok=True)
     nodes.start(THIS, name)
     if lone_in:  # the site's only server has lost its time, and has too few hosts to trust
         eventually(lambda: f"--site {lone_in} --trust-hosts" in nodes.admin(THIS, "status").stdout,

@@ -88,14 +88,21 @@ def commands() -> dict[str, bool]:
 
 
 def lists_a_jump() -> bool:
-    before = (world.now("new") or (0, 0))[1]
+    """A list ends where its command began, and the window lasts for some syncs after the jump.
+    So only a later list has the clear time that follows it."""
+    span = until(lambda: world.now("new"), 5, "no span before the jump")
     del world.handles["new"]
     world.jump("new", 20 * MS, 20 * MS)
+    wrong = span[1] + 20 * MS
     command = ("doubtful", "--host", "new", "--scope", "site", "--page", page("new"))
-    world.cli(*command)  # a list ends where its command began, so this one has nothing after
-    records = [json.loads(line) for line in world.cli(*command).stdout.splitlines()]
-    kinds = {r["kind"] for r in records if r["from_ns"] <= before + 20 * MS <= r["to_ns"]}
-    return kinds == {"doubtful"} and records[-1]["kind"] == "clear"
+    for _ in range(5):  # each waits for three syncs
+        records = [json.loads(line) for line in world.cli(*command).stdout.splitlines()]
+        if {r["kind"] for r in records if r["from_ns"] <= wrong <= r["to_ns"]} != {"doubtful"}:
+            break
+        if any(r["kind"] == "clear" and r["from_ns"] > wrong for r in records):
+            return True
+    print(f"after a jump to {wrong}, the list is {records}")
+    return False
 
 
 with World(relayed=True) as world, installed(world) as postgres:
