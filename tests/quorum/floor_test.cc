@@ -38,11 +38,10 @@ class Floors : public testing::Test, public World {
     }
     run(5s);
   }
-  // From an operator whose clock is right.
-  Outcome vouch(Word word) {
+  Outcome vouch(Word word, Duration clock_error = 0ns) {
     const Index asked = steerer().value();
     const auto offer = std::get<RecoveryOffer>(call(*this, asked, {AskRecover{}}));
-    const Duration wall = kFirstDate + now().time_since_epoch();
+    const Duration wall = kFirstDate + now().time_since_epoch() + clock_error;
     return std::get<Outcome>(call(*this, asked, {AskRecover{offer.ticket, word, 0ns, wall}}));
   }
   Quorum& leader() { return quorum(steerer().value()); }
@@ -130,6 +129,14 @@ TEST_F(Floors, AHostsClockOutlivesItsSilence) {
   EXPECT_GT(leader().other_clocks().usual, ClusterTime{kFirstDate + 9h + 19s});
 }
 
+TEST_F(Floors, TrustingTheHostsHoldsBackNoEra) {
+  start_on(Disks(3, disk_at(kToday, 0s)));
+  EXPECT_EQ(vouch(Word::hosts_right, 9h).kind, Outcome::Kind::refused);
+  EXPECT_EQ(leader().other_clocks().usual, ClusterTime{});
+  vouch(Word::none, 9h);
+  EXPECT_GT(leader().other_clocks().usual, ClusterTime{kFirstDate + 9h});
+}
+
 ClusterTime at(Duration ahead) { return ClusterTime{kFirstDate + ahead}; }
 
 OtherClocks hear(ClockSample& sample, uint32_t host, Duration ahead) {
@@ -184,8 +191,8 @@ TEST(OtherClocks, TheFurthestAtAnAddressSpeaksUntilItFallsSilent) {
 
 TEST(OtherClocks, ACommandWithoutAWordTakesNoReadingBack) {
   ClockSample sample;
-  sample.hear_operator(kFirstDate + 1h, /*vouches=*/false);
-  sample.hear_operator(kFirstDate, /*vouches=*/false);
+  sample.hear_operator(kFirstDate + 1h, Word::none);
+  sample.hear_operator(kFirstDate, Word::none);
   EXPECT_EQ(sample.clocks().usual, at(1h));
 }
 

@@ -57,8 +57,8 @@ void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall
   add_host(host);
 }
 
-void ClockSample::hear_operator(Duration wall, bool vouches) {
-  if (!vouches && wall < operators_.wall) return;
+void ClockSample::hear_operator(Duration wall, Word word) {
+  if (word == Word::hosts_right || (!ends_old_spans(word) && wall < operators_.wall)) return;
   if (is_a_date(wall) && std::exchange(operator_said_, wall) != wall)
     operators_ = {.hearings = operators_.hearings + 1, .wall = wall};
 }

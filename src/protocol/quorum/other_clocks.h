@@ -8,6 +8,7 @@
 #include "common/wire/address.h"
 #include "protocol/cluster/last_era.h"
 #include "protocol/quorum/wall_estimate.h"
+#include "protocol/quorum/word.h"
 
 namespace sc {
 
@@ -33,9 +34,9 @@ class ClockSample {
 
   // `machine` may be 0. A `wall` of 0 tells nothing.
   void hear_host(const Address& from, uint64_t machine, Duration wall, const LastEra& last = {});
-  // A command repeats the reading that it began with. Only one that `vouches` for the hosts' end
-  // takes back a later reading.
-  void hear_operator(Duration wall, bool vouches = true);
+  // A command repeats the reading that it began with. Only a word that ends the old spans takes
+  // back a later reading. One that asks for the old era to go on doesn't date a new one.
+  void hear_operator(Duration wall, Word word = Word::hosts_gone);
   void merge(const ClockSample& other);
   void run_on(Duration elapsed);
   void forget_hosts() { hosts_.clear(); }
