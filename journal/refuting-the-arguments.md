@@ -42,6 +42,7 @@ in recovery/decision.cc, as "a host shows a later frame" does. The bound then ne
 A backup that is stale by under a minute, unless the minute is always added.
 
 ### earlier_releases_takeover_has_no_gap
+**[Since fixed](bugs/postgres/earlier-releases-takeover-has-no-gap.md), by a narrower rule.**
 Claim: stamps from a subscription look like stamps from a restore.
 **Evidence.** A restore sets the sequence txn_numbers (spanclock--1.sql:14); a subscription doesn't. In the case, max(txn) is past the sequence at the update.
 spanclock--2--3.sql computes that very test, but only if a subscription still exists. The journal weighed it, and dropped it for being partial and for closing a sound
@@ -52,6 +53,7 @@ move's past. But today's library closes that past at every takeover too, and it 
 ## Refuted as "can't be fixed": a refusal or a wait ends the wrong answer (step 4 says to pay that)
 
 ### writer_reopens_a_gap_before_the_update
+**[Since fixed](bugs/postgres/writer-reopens-a-gap-before-the-update.md), by a narrower rule.**
 The argument shows only that the library can't refuse the DELETE. The wrong answer comes from `read_at`, which is in the library, and can see that spanclock.instance is missing.
 **Rule.** `read_at` refuses below version 4, and names the update. A superuser's setting could waive that during a rolling upgrade.
 **Left.** Stopped commits, which are no wrong answer. Gaps that were deleted before the update, unless the update closes the past where other roles could write.
@@ -77,9 +79,9 @@ With no period known it is no narrower than the witness. Declared pulses of one 
 - **challenges_disarm_the_sound_majority.** A regression from 0.5.0, so step 3 applies. `most_heard_` is half a poll after the first host (hosts_ahead.cc), so two frozen hosts
   can still outnumber the one sound host heard so far. Rule: challenge nobody before `all_heard_`. Four sound hosts then need four against them, and there are three.
   It costs a jumped host about 0.7 s more. Sturdier: a challenged host widens its reads, but still hands back its old span, so that no challenge changes a vote.
-- **reopening_on_cold_standby_takes_a_copys_gap.** `begin_timeline` takes a missing label for "was used". Rule: with no backup_label.old, a promotion is not `is_alone`, so reopening
+- **reopening_on_cold_standby_takes_a_copys_gap** ([since fixed](bugs/postgres/reopening-on-cold-standby-takes-a-copys-gap.md), by another rule). `begin_timeline` takes a missing label for "was used". Rule: with no backup_label.old, a promotion is not `is_alone`, so reopening
   refuses; a superuser can still delete the gap. `cp` can also bring along an old label, which needs a case of its own.
-- **unrelated_subscription_takes_dumps_gap.** marks.c:141 deletes the gap before anything has arrived. Rule: keep it until a published stamp continues the original's numbers
+- **unrelated_subscription_takes_dumps_gap** ([since fixed](bugs/postgres/unrelated-subscription-takes-dumps-gap.md), by another rule). marks.c:141 deletes the gap before anything has arrived. Rule: keep it until a published stamp continues the original's numbers
   (put its `txn_base` in the manifest; version 4's are random over 2^44), or a superuser deletes it. A quiet publisher's subscriber keeps a needless gap.
 
 ## The argument stands
@@ -91,6 +93,7 @@ With no period known it is no narrower than the witness. Declared pulses of one 
 - **backup_misses_eras_of_0_4_0.** Its hosts are of 0.4.0, and have no file. Refusing an unattended era doesn't help by itself, since the word gives no floor either.
 - **disk_image_answers_for_lost_commits** and **earlier_releases_dump_answers_for_lost_commits.** The runs do look alike. But each row names a cautious branch that only refuses reads
   (the times when the server was down; those after an old dump's last commit), by a gap that a superuser can delete. Under step 4 these are choices of cost, and should be called so.
+  The dump's branch [was since taken](bugs/postgres/earlier-releases-dump-answers-for-lost-commits.md). The image's [would break P8](what-a-database-cannot-tell.md#why-a-restart-adds-no-gap).
 
 ## Packet stamps (K36; an assumption, with no bold row)
 

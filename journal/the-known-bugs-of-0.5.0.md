@@ -15,8 +15,8 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K9 | A server votes twice, and an acknowledged change is lost. | open | `restored_memory_votes_twice` |
 | K10 | Changes that copies of the servers acknowledged are lost. | open | `originals_go_on_without_their_copies_change` |
 | K11 | A stray's roster wins over the cluster's. | open, with no case | what-no-server-can-tell.md |
-| K12 | A PostgreSQL snapshot or dump can differ from what was shown before. | partly fixed | what is left: `disk_image_answers_for_lost_commits`, `earlier_releases_takeover_has_no_gap` |
-| K13 | Two PostgreSQL servers give different snapshots for one time. | partly fixed | what is left: `disk_image_answers_for_lost_commits`, `earlier_releases_takeover_has_no_gap` |
+| K12 | A PostgreSQL snapshot or dump can differ from what was shown before. | partly fixed | what is left: `disk_image_answers_for_lost_commits`, `set_sequence_hides_an_earlier_takeover`, `dump_of_version_two_lacks_a_prepared_commit` |
+| K13 | Two PostgreSQL servers give different snapshots for one time. | partly fixed | what is left: `disk_image_answers_for_lost_commits`, `set_sequence_hides_an_earlier_takeover`, `dump_of_version_two_lacks_a_prepared_commit` |
 | K14 | A minority of frozen hosts (4 of 14) may still set a site's time after its servers reboot. | fixed | `paused_servers_count_only_the_first_hosts` |
 | K15 | A server takes pins of an ended era. | fixed | bugs/eras/late-pin-revives-an-ended-era.md |
 | K16 | `recover` exits 0 with no effect, or acts after it has failed. | partly fixed | bugs/recover/word-stays-armed-after-its-command.md; its third form was not tried |
@@ -59,7 +59,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K53 | One server that is taken over, or a removed one, breaks every promise. | no bug | it needs a stolen key, which docs/security.md excludes |
 | K54 | A server sends a larger reply to a forged address. | partly fixed | queries of older commands can still be replayed, with no case |
 | K55 | Any PostgreSQL role stops a subscription until it is seeded again. | partly fixed | `ended_restore_stops_subscription`; an earlier `read_at` still stops it |
-| K56 | Any PostgreSQL role runs code as the superuser, or crashes the server. | partly fixed | left: `writer_reopens_a_gap_before_the_update` |
+| K56 | Any PostgreSQL role runs code as the superuser, or crashes the server. | partly fixed | left: `former_writer_has_reopened_a_gap` |
 | K57 | A program dies of SIGBUS. | partly fixed | left: `cut_page_ends_reader_that_masks_later` |
 | K58 | All reads are refused until a new era, about 18 minutes. | open | `makestep_one_machine_at_a_time` |
 | K59 | All reads are refused until a new era. | open | `safe_stepping_ends_era_of_one_server` |
@@ -85,10 +85,10 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K79 | A handle is refused for a while. | open, with no case | no attempt yet |
 | K80 | A PostgreSQL subscription stops on a duplicate key. | partly fixed | left: `earlier_releases_numbers_stop_subscription` |
 | K81 | `read_at` refuses a restored database's whole past. | fixed | `promotion_after_restore_refuses_whole_past` |
-| K82 | A former subscriber refuses times after `reopen_last_promotion`. | open, with no case | a fix was withdrawn, since it could reopen lost commits |
+| K82 | A former subscriber refuses times after `reopen_last_promotion`. | partly fixed | left: `subscriber_used_after_seeding_stays_closed`; a fix was withdrawn, since it could reopen lost commits |
 | K83 | `read_at` waits for good. | open | `forgotten_prepared_transaction_holds_up_snapshots` |
 | K84 | PostgreSQL commits or DDL fail, wait or deadlock. | fixed | the cases of row 32 |
-| K85 | `ATTACH PARTITION` fails with 55P03 or 40P01, blocks readers and writers, and ends a standby's queries. | open, with no case | no attempt yet |
+| K85 | `ATTACH PARTITION` fails with 55P03 or 40P01, blocks readers and writers, and ends a standby's queries. | open | `attach_fails_beside_a_long_reader`; no attempt yet |
 | K86 | All stamped commits fail with 22023 for as long as a jump was. | open | `snapshot_during_jump_stops_commits` |
 | K87 | Server pods never stop until someone ends their wait by hand. | a lead, not yet tried |  |
 | K88 | A reference with a sound receiver stays `unsynchronized`, so gives no UTC. | partly fixed | left: `lone_receiver_waits_at_first_setup` |

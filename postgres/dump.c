@@ -224,5 +224,6 @@ Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
   if (may_lack_published_commits()) PG_RETURN_INT64(PG_INT64_MIN);
   const int64 held_ns = held_up_to();
   const int64 unseen_ns = lowest_unseen_stamp();
-  PG_RETURN_INT64(Min(held_ns, unseen_ns - 1));
+  const int64 restored_ns = start_of_unwritten_gap();
+  PG_RETURN_INT64(Min(Min(held_ns, restored_ns), unseen_ns - 1));
 }

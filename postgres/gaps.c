@@ -5,11 +5,15 @@
 #include <access/tableam.h>
 #include <access/xact.h>
 #include <access/xlog.h>
+#include <catalog/pg_authid.h>
+#include <storage/bufmgr.h>
 #include <storage/lmgr.h>
+#include <utils/acl.h>
 #include <utils/builtins.h>
 #include <utils/rel.h>
 #include <utils/snapmgr.h>
 
+#include "catalogs.h"
 #include "clock.h"
 #include "in_place.h"
 #include "marks.h"
@@ -53,6 +57,10 @@ void add_open_gap(int64 after_ns, bool outlasts_rollback) {
   add_gap(after_ns, PG_INT64_MAX, "promotion", outlasts_rollback);
 }
 
+void add_discard_to_now(void) {
+  add_gap(PG_INT64_MIN, await_end(PG_INT64_MIN), "discard_snapshots", true);
+}
+
 void add_open_discard(void) { add_gap(PG_INT64_MIN, PG_INT64_MAX, "discard_snapshots", true); }
 
 typedef struct {
@@ -62,9 +70,11 @@ typedef struct {
   ItemPointerData place;
 } Gap;
 
-/* The table stays locked, so that discard_snapshots waits for this transaction. */
-static List* read_gaps(void) {
-  Relation table = table_open(lock_table(kGaps, AccessShareLock), NoLock);
+/* The weakest lock on the table that conflicts with that of discard_snapshots. */
+static const LOCKMODE kAgainstDiscards = RowShareLock;
+
+static List* read_gaps_under(LOCKMODE mode) {
+  Relation table = table_open(lock_table(kGaps, mode), NoLock);
   TableScanDesc scan = table_beginscan(table, SnapshotSelf, 0, NULL);
   List* gaps = NIL;
   for (HeapTuple row = NULL; (row = heap_getnext(scan, ForwardScanDirection));) {
@@ -82,6 +92,23 @@ static List* read_gaps(void) {
   table_endscan(scan);
   table_close(table, NoLock);
   return gaps;
+}
+
+/* The table stays locked, so that discard_snapshots waits for this transaction. */
+static List* read_gaps(void) { return read_gaps_under(kAgainstDiscards); }
+
+/* It neither waits for a discard, from version 4 on, nor holds one up. */
+static List* peek_gaps(void) {
+  List* gaps = read_gaps_under(AccessShareLock);
+  UnlockRelationOid(lock_table(kGaps, NoLock), AccessShareLock);
+  return gaps;
+}
+
+bool has_open_gap(void) {
+  const List* gaps = peek_gaps();
+  for (int i = 0; i < list_length(gaps); ++i)
+    if (((Gap*)list_nth(gaps, i))->before_ns == PG_INT64_MAX) return true;
+  return false;
 }
 
 void delete_first_gap_after(int64 after_ns) {
@@ -102,7 +129,7 @@ void delete_first_gap_after(int64 after_ns) {
 void end_open_gaps(void) {
   if (RecoveryInProgress() || is_timescale_tentative()) return;
   const Oid id = find_table(kGaps, NoLock);
-  if (!OidIsValid(id) || !ConditionalLockRelationOid(id, AccessShareLock)) return;
+  if (!OidIsValid(id) || !ConditionalLockRelationOid(id, kAgainstDiscards)) return;
   const List* gaps = read_gaps();
   for (int i = 0; i < list_length(gaps); ++i) {
     const Gap* gap = list_nth(gaps, i);
@@ -115,9 +142,39 @@ void end_open_gaps(void) {
     end_overwrite(overwrite);
     table_close(table, NoLock);
   }
-  UnlockRelationOid(id, AccessShareLock); /* read_gaps took it too */
-  UnlockRelationOid(id, AccessShareLock);
+  UnlockRelationOid(id, kAgainstDiscards); /* read_gaps took it too */
+  UnlockRelationOid(id, kAgainstDiscards);
 }
+
+/* Only a vacuum, which leaves a count, or a new file takes a table's pages away. */
+static bool was_always_empty(Oid id) {
+  Relation table = table_open(id, NoLock);
+  const bool is_untouched = RelationGetNumberOfBlocks(table) == 0 && table->rd_rel->reltuples < 0 &&
+                            table->rd_rel->relfilenode == id;
+  table_close(table, NoLock);
+  return is_untouched;
+}
+
+/* Before version 4, any role with the rights can change them, and that doesn't load this library.
+ */
+static bool may_have_lost_gaps(void) {
+  static const AclMode kChanges = ACL_INSERT | ACL_UPDATE | ACL_DELETE | ACL_TRUNCATE;
+  const Oid gaps = lock_table(kGaps, AccessShareLock);
+  if (was_always_empty(gaps)) return false;
+  const List* roles = catalog_rows(AuthIdRelationId, InvalidOid, NULL, 0, 0, 0, 0);
+  for (int i = 0; i < list_length(roles); ++i) {
+    const FormData_pg_authid* role = ROW_AT(Form_pg_authid, roles, i);
+    if (role->oid >= FirstNormalObjectId && !role->rolsuper &&
+        (is_member_of_role(role->oid, ROLE_PG_WRITE_ALL_DATA) ||
+         pg_class_aclmask(gaps, role->oid, kChanges, ACLMASK_ANY)))
+      return true;
+  }
+  return false;
+}
+
+/* For the update. */
+PG_FUNCTION_INFO_V1(sql_may_have_lost_gaps);
+Datum sql_may_have_lost_gaps(PG_FUNCTION_ARGS) { PG_RETURN_BOOL(may_have_lost_gaps()); }
 
 void refuse_time_in_gap(int64 at_ns) {
   const List* gaps = read_gaps();
@@ -136,6 +193,11 @@ void refuse_time_in_gap(int64 at_ns) {
                       "had all rows, stamps and gaps, a superuser may "
                       "CALL spanclock.reopen_last_promotion()."));
   }
+  if (!OidIsValid(find_table(kInstance, NoLock)) && may_have_lost_gaps())
+    ereport(ERROR, errcode(ERRCODE_SNAPSHOT_TOO_OLD),
+            errmsg("a role that is no superuser can change spanclock.gaps, so this snapshot might "
+                   "differ from an earlier one"),
+            errhint("Run ALTER EXTENSION spanclock UPDATE."));
 }
 
 bool has_discarded_snapshots(void) {
@@ -148,15 +210,15 @@ bool has_discarded_snapshots(void) {
   return false;
 }
 
+/* A subscription's worker asks. It has locked a ledger that a discard may go on to change, and it
+ * may prepare its transaction. */
 int64 discarded_before_ns(void) {
-  const List* gaps = read_gaps();
+  const List* gaps = peek_gaps();
   int64 before_ns = 0;
   for (int i = 0; i < list_length(gaps); ++i) {
     const Gap* gap = list_nth(gaps, i);
     if (gap->is_discard) before_ns = Max(before_ns, gap->before_ns);
   }
-  /* A worker may prepare its transaction, and a discard that waited for that would stop it. */
-  UnlockRelationOid(lock_table(kGaps, NoLock), AccessShareLock);
   return before_ns;
 }
 

@@ -13,7 +13,10 @@ int64 add_gap_to_now(int64 after_ns);
 /* Adds one without an end, which needs no clock. */
 void add_open_gap(int64 after_ns, bool outlasts_rollback);
 
-/* The same for the whole past, as discard_snapshots would. It outlasts a rollback. */
+bool has_open_gap(void);
+
+/* The same two for the whole past, as discard_snapshots would. They outlast a rollback. */
+void add_discard_to_now(void);
 void add_open_discard(void);
 
 /* Of the gaps that begin at this time and are no discard's, deletes the one that ends first. */

@@ -14,8 +14,10 @@
 #include <storage/bufmgr.h>
 #include <storage/fd.h>
 #include <sys/stat.h>
+#include <time.h>
 #include <utils/pg_lsn.h>
 
+#include "clock.h"
 #include "in_place.h"
 #include "marks.h"
 
@@ -23,13 +25,19 @@ typedef struct {
   int64 files;
   int64 highest_snapshot_ns;
   int64 used_after; /* a place in the WAL */
+  int64 used_ns;    /* the time of a use, or 0 before the first */
 } Instance;
+
+static struct statx inode_of(const char* path) {
+  struct statx file = {0};
+  if (statx(AT_FDCWD, path, 0, STATX_INO | STATX_BTIME | STATX_CTIME, &file) != 0)
+    ereport(ERROR, errcode_for_file_access(), errmsg("could not stat file \"%s\": %m", path));
+  return file;
+}
 
 /* No tool that copies files keeps an inode's birth. */
 static uint64 hash_inode(const char* path, uint64 seed) {
-  struct statx file = {0};
-  if (statx(AT_FDCWD, path, 0, STATX_INO | STATX_BTIME, &file) != 0)
-    ereport(ERROR, errcode_for_file_access(), errmsg("could not stat file \"%s\": %m", path));
+  const struct statx file = inode_of(path);
   const uint64 parts[] = {file.stx_ino, (uint64)file.stx_btime.tv_sec, file.stx_btime.tv_nsec};
   return hash_bytes_extended((const unsigned char*)parts, sizeof parts, seed);
 }
@@ -43,7 +51,7 @@ static int64 own_files(void) {
 }
 
 static Instance read_instance(void) {
-  Instance instance = {own_files(), PG_INT64_MAX, PG_INT64_MAX};
+  Instance instance = {own_files(), PG_INT64_MAX, PG_INT64_MAX, kNoNotes};
   read_fields(kInstance, &instance, sizeof instance);
   return instance;
 }
@@ -69,12 +77,37 @@ void adopt_files(void) {
   note_use_after((int64)GetRedoRecPtr());
 }
 
-/* Once after each checkpoint is enough, since a base backup begins with one. */
+/* Once after each checkpoint is enough: a base backup begins with one, and a stop ends with one. */
 void note_use_of_files(void) {
   static int64 noted;
+  static Oid noted_in;
   const int64 checkpoint = (int64)GetRedoRecPtr();
-  if (checkpoint != noted) note_use_after(checkpoint);
+  if (checkpoint == noted && noted_in == find_table(kInstance, NoLock)) return;
+  const Instance instance = read_instance();
+  if (instance.used_after < checkpoint || instance.used_ns == 0)
+    raise_field(kInstance, offsetof(Instance, used_ns), read_clock().earliest_ns);
+  note_use_after(checkpoint);
   noted = checkpoint;
+  noted_in = find_table(kInstance, NoLock);
+}
+
+int64 noted_use_ns(void) { return read_instance().used_ns; }
+
+static int64 age_ns(struct statx_timestamp then) {
+  struct timespec now = {0};
+  clock_gettime(CLOCK_REALTIME, &now);
+  return (now.tv_sec - then.tv_sec) * 1000000000 + now.tv_nsec - then.tv_nsec;
+}
+
+int64 files_made_by_ns(void) {
+  /* The wall clock and cluster time each stay within 500 ppm of real time. */
+  static const int64 kRatesDifferByOneIn = 1000;
+  const struct statx version = inode_of("PG_VERSION");
+  const int64 version_ns =
+      age_ns(version.stx_btime.tv_sec != 0 ? version.stx_btime : version.stx_ctime);
+  const int64 control_ns = age_ns(inode_of(XLOG_CONTROL_FILE).stx_btime);
+  const int64 least_ns = Min(version_ns, control_ns);
+  return read_clock().latest_ns - least_ns + least_ns / kRatesDifferByOneIn;
 }
 
 /* What follows `key` in the label of the base backup that this server began as, or else "". */

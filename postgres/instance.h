@@ -12,10 +12,18 @@
 bool is_copy(void);
 void adopt_files(void);
 
-/* A copy that has not used the clock leaves no trace in its own copies. So a server that was made
- * by a base backup knows that its source was no such copy only if a later use has reached it. */
+/* A copy that has not used the clock leaves no trace in its own copies. So a standby knows that
+ * its source was no such copy only if a use from after its own making has reached it. Call the
+ * first under lock_timescale. */
 void note_use_of_files(void);
 bool is_unused_since_base_backup(void);
+
+static const int64 kNoNotes = -1;
+/* The time of the last such note: 0 if there is none, and kNoNotes before version 4. */
+int64 noted_use_ns(void);
+/* This server's files are no younger, unless its wall clock has since been stepped forward. It is
+ * all that tells when a stopped server was copied. Call it under lock_timescale. */
+int64 files_made_by_ns(void);
 
 /* The gaps go with the extension, so this leaves an empty schema behind. Unlike a setting, that is
  * part of a plain dump, and the database's owner can restore it. */

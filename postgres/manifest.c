@@ -14,6 +14,7 @@
 #include "catalogs.h"
 #include "gaps.h"
 #include "marks.h"
+#include "publisher.h"
 #include "tables.h"
 #include "tally.h"
 
@@ -89,7 +90,9 @@ bool has_manifest(void) { return read_entries(NULL, SnapshotSelf) != NIL; }
 void delete_dumps_gap(void) {
   const List* ends = read_entries("end", SnapshotSelf);
   const int64 whole_ns = ends ? ((Entry*)linitial(ends))->value : kNeverUsed;
-  if (whole_ns <= kNeverUsed || read_entries("gap_deleted", SnapshotSelf)) return;
+  if (whole_ns <= kNeverUsed || read_entries("gap_deleted", SnapshotSelf) ||
+      !has_just_subscribed_to(((Entry*)linitial(ends))->checksum))
+    return;
   delete_first_gap_after(whole_ns);
   add_manifest_entry(0, 0, "dump,gap_deleted");
 }
@@ -123,7 +126,7 @@ static const char* difference_in(Entry* ledger, Snapshot snapshot) {
 int64 restored_up_to(Snapshot snapshot) {
   if (!read_entries(NULL, snapshot)) return kNeverUsed;
   const List* ends = read_entries("end", snapshot);
-  const List* ledgers = read_entries("ledger", snapshot);
+  const List* ledgers = read_entries("matched", snapshot) ? NIL : read_entries("ledger", snapshot);
   const char* difference = NULL;
   if (!read_entries("stamps", snapshot)) difference = "spanclock.commits was not restored.";
   if (!ends) difference = "spanclock.gaps was not restored.";
@@ -134,6 +137,12 @@ int64 restored_up_to(Snapshot snapshot) {
           errmsg("this restored database is not as the original was, so it refuses the past"),
           errdetail("%s", difference));
   return kPartlyRestored;
+}
+
+void compare_ledgers_now(void) {
+  if (has_manifest() && !read_entries("matched", SnapshotSelf) &&
+      restored_up_to(SnapshotSelf) != kPartlyRestored)
+    add_manifest_entry(0, 0, "dump,matched");
 }
 
 void republish(void) {

@@ -24,8 +24,8 @@ void add_manifest_entry(int64 value, int64 checksum, const char* cause);
 
 bool has_manifest(void);
 
-/* Deletes the gap for the commits that the dump lacked, unless that was done before. Call it only
- * if a wider one will take its place. */
+/* Deletes the gap for the commits that the dump lacked, once, if this transaction has subscribed to
+ * the stamps of the dump's original. Call it only if a wider gap will take its place. */
 void delete_dumps_gap(void);
 
 static const int64 kPartlyRestored = -2;
@@ -34,6 +34,10 @@ static const int64 kPartlyRestored = -2;
  * differs from the dump, it warns of how, and gives kPartlyRestored. It reads every ledger, and
  * holds only until the first use. */
 int64 restored_up_to(Snapshot snapshot);
+
+/* Call it before a discard lets the ledgers change. If they match the dump, they are not compared
+ * again. */
+void compare_ledgers_now(void);
 
 /* pg_dump leaves the extension's tables out of publications. Call it when a publication has been
  * restored. */

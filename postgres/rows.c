@@ -76,6 +76,17 @@ bool has_committed_rows(Oid id) {
   return find_row(id, AccessExclusiveLock, SnapshotSelf, is_foreign);
 }
 
+int64 highest_stamp(void) {
+  Relation commits = table_open(lock_table(kCommits, AccessShareLock), NoLock);
+  TableScanDesc scan = table_beginscan(commits, SnapshotSelf, 0, NULL);
+  int64 highest_ns = 0;
+  for (HeapTuple row = NULL; (row = heap_getnext(scan, ForwardScanDirection));)
+    highest_ns = Max(highest_ns, ((int64*)GETSTRUCT(row))[1]);
+  table_endscan(scan);
+  table_close(commits, NoLock);
+  return highest_ns;
+}
+
 static bool lacks_stamp_in(Snapshot snapshot, int64 txn) {
   Relation commits = table_open(lock_table(kCommits, AccessShareLock), NoLock);
   ScanKeyData key;
@@ -192,7 +203,7 @@ static bool takes_published_rows(void) {
   if (allowed_in == MyProc->lxid) return true;
   announce_published_stamps();
   if (!subscribes_to_stamps()) return false;
-  /* The gaps are read only if need be, since a discard locks them before it locks the ledger. */
+  /* The gaps are read only if need be, since a discard locks out their readers before version 4. */
   const int64 shown_ns = highest_snapshot_ns();
   if (shown_ns != kNeverUsed && shown_ns >= discarded_before_ns()) return false;
   allowed_in = MyProc->lxid;

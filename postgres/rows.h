@@ -28,3 +28,6 @@ void keep_used_stamps(void);
 /* For a table that has just become a ledger, or a partition of one. Fails if its rows would show in
  * a past snapshot. */
 void admit_rows(Oid table);
+
+/* It reads all of spanclock.commits, and gives 0 if that is empty. */
+int64 highest_stamp(void);

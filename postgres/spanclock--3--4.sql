@@ -69,9 +69,10 @@ DECLARE
   own bigint := spanclock.own_files();
 BEGIN
   CREATE TABLE spanclock.instance (
-    files bigint NOT NULL, highest_snapshot_ns bigint NOT NULL, used_after bigint NOT NULL);
+    files bigint NOT NULL, highest_snapshot_ns bigint NOT NULL, used_after bigint NOT NULL,
+    used_ns bigint NOT NULL);
   INSERT INTO spanclock.instance
-    SELECT own, closed_ns, CASE own WHEN 0 THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END
+    SELECT own, closed_ns, CASE own WHEN 0 THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END, 0
     FROM spanclock.marks ORDER BY ctid LIMIT 1;  -- a subscriber may have its publisher's marks too
 END $$;
 DROP FUNCTION spanclock.own_files;
@@ -80,6 +81,39 @@ DROP FUNCTION spanclock.own_files;
 CREATE TABLE spanclock.manifest (
   value bigint NOT NULL, checksum bigint NOT NULL, names text NOT NULL,
   table_id oid NOT NULL, column_numbers int2vector NOT NULL);
+
+CREATE FUNCTION spanclock.may_have_lost_gaps() RETURNS boolean
+LANGUAGE c AS 'MODULE_PATHNAME', 'sql_may_have_lost_gaps';
+DO $$
+DECLARE
+  origin spanclock.origin;
+  highest bigint;
+  doubt text;
+  end_ns bigint;
+BEGIN
+  SELECT * INTO origin FROM spanclock.origin ORDER BY ctid LIMIT 1;
+  highest := max(txn) FROM spanclock.commits WHERE txn <= origin.txn_base;
+  IF spanclock.may_have_lost_gaps() THEN
+    doubt := 'a role that is no superuser could change spanclock.gaps';
+  -- Versions 1 and 2 noted no subscription, but one brings numbers that the sequence never gave. The
+  -- update to version 3 put the base some hundreds above those. A restore puts it on the highest
+  -- number, and a later subscription far above.
+  ELSIF highest >= (SELECT last_value + is_called::int FROM spanclock.txn_numbers)
+      AND origin.txn_base - highest BETWEEN 1 AND 1 << 30 AND (origin.txn_base - highest) % 100 = 0
+      AND origin.subscribed = 0 AND NOT EXISTS (
+        SELECT FROM spanclock.gaps WHERE after_ns = -9223372036854775808 AND cause = 'promotion')
+  THEN
+    doubt := 'it has stamps that seem to have come from a subscription';
+    end_ns := stamp_ns FROM spanclock.commits WHERE txn > origin.txn_base ORDER BY txn LIMIT 1;
+  ELSE
+    RETURN;
+  END IF;
+  INSERT INTO spanclock.gaps
+    VALUES (-9223372036854775808, coalesce(end_ns, 9223372036854775807), 'promotion');
+  RAISE WARNING 'this database now refuses past times, because %', doubt
+    USING HINT = 'If it lacks no commit and no gap, delete the new row of spanclock.gaps.';
+END $$;
+DROP FUNCTION spanclock.may_have_lost_gaps;
 
 -- Default privileges were not meant for these tables. They would let a role lock them, and restore.
 -- A role that had the right may also have put a trigger on one, which could change every stamp.
@@ -148,7 +182,8 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   end_ns bigint;
 BEGIN
-  LOCK TABLE spanclock.gaps;
+  LOCK TABLE spanclock.gaps IN EXCLUSIVE MODE;  -- which lets a subscription's worker read them
+  LOCK TABLE spanclock.manifest;  -- for dumps on a standby, which only this mode reaches
   PERFORM spanclock.hold_snapshots();
   BEGIN
     end_ns := (spanclock.now()).latest_ns;
@@ -167,8 +202,8 @@ STRICT STABLE LANGUAGE c AS 'MODULE_PATHNAME', 'sql_tally';
 -- The entries of a dump's manifest, in the shape of gaps:
 --   rows, checksum, 'dump,ledger,SCHEMA,TABLE,COLUMN...'   with its partitions; -1 if not counted
 --   0, 0, 'dump,publication,spanclock,TABLE,PUBLICATION'
--- A restore computes generated columns anew, so the checksum of a ledger that has one covers all
--- its columns. A publication with a row filter is left out, since it would come back without that.
+-- A restore computes generated columns anew, so the checksum covers them and the columns that they
+-- read. A publication with a row filter is left out, since it would come back without that.
 CREATE FUNCTION spanclock.manifest_of_dump()
 RETURNS TABLE (value bigint, checksum bigint, names text)
 STABLE LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
@@ -178,10 +213,13 @@ STABLE LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
       AND tgparentid = 0
     UNION ALL SELECT oid, tgrelid, root FROM pg_trigger JOIN parts ON tgparentid = guard
   ), summed (root, columns) AS (
-    SELECT attrelid, string_agg(quote_ident(attname), ',' ORDER BY attnum) FROM pg_attribute
-    WHERE attnum > 0 AND NOT attisdropped AND attrelid IN (
-      SELECT root FROM parts JOIN pg_attribute ON attrelid = part AND attgenerated <> '')
-    GROUP BY attrelid
+    SELECT root, string_agg(DISTINCT quote_ident(used.attname), ',')
+    FROM parts JOIN pg_attribute made ON made.attrelid = part AND made.attgenerated <> ''
+      JOIN pg_attrdef formula ON (adrelid, adnum) = (part, made.attnum)
+      JOIN pg_depend ON (classid, objid, refclassid, refobjid)
+                        = (formula.tableoid, formula.oid, 'pg_class'::regclass, part)
+      JOIN pg_attribute used ON (used.attrelid, used.attnum) = (part, refobjsubid)
+    WHERE used.attnum > 0 GROUP BY root
   )
   SELECT CASE WHEN every(count IS NOT NULL) THEN sum(count)::bigint ELSE -1 END,
          coalesce(sum(tally.checksum) % 9223372036854775808, 0)::bigint,
@@ -206,10 +244,11 @@ SELECT pg_extension_config_dump('spanclock.commits', $$WHERE false UNION ALL
 
 -- A dump also gets a gap for the commits that it may lack: see dump.c. The table is read later:
 -- if the clock's first use adds a gap meanwhile, the function no longer covers it, but the row
--- shows to every snapshot.
+-- shows to every snapshot. The last entry names this database, as publisher.h describes.
 SELECT pg_extension_config_dump('spanclock.gaps', $$WHERE false UNION ALL (
   WITH dump AS MATERIALIZED (SELECT spanclock.dump_is_whole_to() AS whole_ns)
   SELECT whole_ns, 9223372036854775807, 'promotion' FROM dump UNION ALL
   SELECT after_ns, before_ns, cause FROM spanclock.gaps UNION ALL
   SELECT * FROM spanclock.manifest_of_dump() UNION ALL
-  SELECT whole_ns, 0, 'dump,end' FROM dump)$$);
+  SELECT whole_ns, (SELECT system FROM spanclock.origin ORDER BY ctid LIMIT 1) # oid::bigint,
+    'dump,end' FROM dump, pg_database WHERE datname = current_database())$$);

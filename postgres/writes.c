@@ -4,9 +4,6 @@
 
 #include <postgres.h>
 
-#include <access/heapam.h>
-#include <access/table.h>
-#include <access/tableam.h>
 #include <commands/trigger.h>
 #include <miscadmin.h>
 #include <replication/logicalworker.h>
@@ -125,17 +122,6 @@ Datum sql_note_restored_gap(PG_FUNCTION_ARGS) {
       may_restore())
     note_subscription();
   PG_RETURN_POINTER(event->tg_trigtuple);
-}
-
-static int64 highest_stamp(void) {
-  Relation commits = table_open(lock_table(kCommits, AccessShareLock), NoLock);
-  TableScanDesc scan = table_beginscan(commits, SnapshotSelf, 0, NULL);
-  int64 highest_ns = 0;
-  for (HeapTuple row = NULL; (row = heap_getnext(scan, ForwardScanDirection));)
-    highest_ns = Max(highest_ns, ((int64*)GETSTRUCT(row))[1]);
-  table_endscan(scan);
-  table_close(commits, NoLock);
-  return highest_ns;
 }
 
 /* As under use_scope, the stamps of the new scope must be above all those of the old. This host may

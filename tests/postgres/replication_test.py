@@ -58,9 +58,19 @@ class Physical(LedgerCase):
             self.assertEqual(value(copy, """SELECT count(*) FROM pg_locks, pg_database d
                 WHERE mode = 'AccessExclusiveLock' AND database = d.oid AND datname = %s""",
                                    self.name), 1)
-            copy.execute("SET lock_timeout = '100ms'; TABLE entries")
-            self.assertRaises(errors.LockNotAvailable, copy.execute,
-                              "SELECT spanclock.dump_is_whole_to()")
+            self.assert_dump_waits(copy)
+
+    def test_a_discard_stops_dumps_on_the_standby(self) -> None:
+        self.db.execute("BEGIN; CALL spanclock.discard_snapshots()")
+        self.other.execute("INSERT INTO entries VALUES (1)")
+        with self.standby.connect(self.name) as copy:
+            wait_until(lambda: stamps(copy), "the replay")
+            self.assert_dump_waits(copy)
+
+    def assert_dump_waits(self, db: Connection) -> None:
+        db.execute("SET lock_timeout = '100ms'; TABLE entries")
+        self.assertRaises(errors.LockNotAvailable, db.execute,
+                          "SELECT spanclock.dump_is_whole_to()")
 
     def test_a_prepared_rename_stops_dumps_on_a_standby_that_is_made_later(self) -> None:
         self.db.execute("BEGIN; ALTER SCHEMA public RENAME TO books; PREPARE TRANSACTION 'rename'")

@@ -12,9 +12,9 @@ A tester of those fixes, a model, found these. Each has a case of its name.
 | `manifest_stops_binary_subscription` | yes | An empty `int2vector` can't be received in binary. | It always has an element. |
 | `discard_deadlocks_with_subscribers_worker` | yes | The worker locks the ledger and then the gaps, and a discard goes the other way. | The gaps aren't read where no snapshot was ever given. |
 
-These are open. No fix was tried, for lack of time.
+These were mended later. Each has a file in this folder.
 
-| open | cause |
+| case | cause |
 | --- | --- |
 | `reopening_on_cold_standby_takes_a_copys_gap`, a wrong snapshot | A standby that was made with `cp` has no label. |
 | `unrelated_subscription_takes_dumps_gap`, a wrong snapshot | `delete_dumps_gap` takes any publisher for the dump's original. |

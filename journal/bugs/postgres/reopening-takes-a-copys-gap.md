@@ -13,6 +13,6 @@ Its source had then written any gap of its own.
 **Cost.** If a database has not used the clock since its standby was made, `reopen_last_promotion` fails there, and the operator must delete the gap. Each use of the clock reads the place of the last checkpoint. That was not timed.
 `test_only_the_last_promotion_s_gap_is_reopened` reopened just such a standby, and now makes one commit first.
 
-**Left.** A standby that is older than the backup, or was made by copying a stopped server's files, has no such label to go by. There the call rests on the operator's word alone.
+**Left.** On a standby that is older than the backup, the call rests on the operator's word alone. One that was made by copying a stopped server's files [goes by their age](reopening-on-cold-standby-takes-a-copys-gap.md).
 
 **Tests.** The case `reopening_takes_a_copys_gap`, and `test_one_commit_after_the_base_backup_lets_its_promotion_be_reopened`.

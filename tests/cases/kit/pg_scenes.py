@@ -2,12 +2,21 @@
 
 import signal
 import subprocess
+import sys
+from pathlib import Path
+from typing import NoReturn
 
 import psycopg
 from pg import one, present, snapshot, where
 from world import MS, until
 
 STAMPED = "SELECT count(*) FROM entries JOIN spanclock.commits USING (txn)"
+
+
+def play_variant(case: str, variant: str) -> NoReturn:
+    """Ends as another case of the caller's folder does, when that is given one more argument."""
+    scene = Path(sys.argv[0]).with_name(f"{case}.py")
+    sys.exit(subprocess.run([sys.executable, scene, variant, *sys.argv[1:]]).returncode)
 
 
 def dump(dsn, *options):

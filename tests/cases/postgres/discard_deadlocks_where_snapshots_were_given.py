@@ -2,9 +2,6 @@
 Trigger and control: those of discard_deadlocks_with_subscribers_worker, in a database that gave a
 snapshot before it subscribed."""
 
-import subprocess
-import sys
-from pathlib import Path
+from pg_scenes import play_variant
 
-scene = Path(__file__).with_name("discard_deadlocks_with_subscribers_worker.py")
-sys.exit(subprocess.run([sys.executable, scene, "shown", *sys.argv[1:]]).returncode)
+play_variant("discard_deadlocks_with_subscribers_worker", "shown")

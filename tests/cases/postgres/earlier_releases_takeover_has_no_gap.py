@@ -12,7 +12,9 @@ with databases() as (world, server):
     source, target = server("a"), server("b", "wal_retrieve_retry_interval = 200ms")
     with target.earlier_library():
         publisher, db = fed_subscriber(source, target, version=2)
-    (target.connect() if sys.argv[1:] == ["control"] else db).execute("DROP SUBSCRIPTION books")
+    (target.connect() if "control" in sys.argv else db).execute("DROP SUBSCRIPTION books")
+    if "setval" in sys.argv:
+        db.execute("SELECT setval('spanclock.txn_numbers', max(txn)) FROM spanclock.commits")
     at, shown = commit_and_show(publisher, 20)
     target.connect().execute("ALTER EXTENSION spanclock UPDATE")
     again = answer(target.connect(), at)

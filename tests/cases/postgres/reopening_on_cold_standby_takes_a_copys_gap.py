@@ -19,17 +19,20 @@ def copy_stopped(source, target):
     shutil.rmtree(target.data)
     subprocess.run(["cp", "-a", source.data, target.data], check=True)
     (target.data / "postgresql.conf").write_text(f"{settings}primary_conninfo = '{source.dsn}'\n")
+    (target.data / "postgresql.auto.conf").write_text("")
     source.start()
 
 
 with databases() as (world, server):
     original, backup = server("a"), server("b", "synchronous_standby_names = '*'")
+    if "labelled" in sys.argv:
+        (original := server("first", copy_of=original)).promote()
     commit_and_show(original.ledger(), 10)
     copy_stopped(original, backup)
     at, shown = commit_and_show(original.connect(), 20)
     original.crash()
     backup.start()
-    if sys.argv[1:] == ["control"]:
+    if "control" in sys.argv:
         standby = server("c", "synchronous_standby_names = ''", copy_of=backup)
     else:
         copy_stopped(backup, standby := server("c"))

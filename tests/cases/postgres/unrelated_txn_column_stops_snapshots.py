@@ -8,7 +8,8 @@ import psycopg
 from pg import databases, present, snapshot
 from world import verdict
 
-CARDS = f"CREATE TABLE cards ({'ref' if sys.argv[1:] == ['control'] else 'txn'} text)"
+KIND = "bigint" if "numbers" in sys.argv else "text"
+CARDS = f"CREATE TABLE cards ({'ref' if 'control' in sys.argv else 'txn'} {KIND})"
 
 with databases() as (world, server):
     other, db = server("a"), server("b").ledger()

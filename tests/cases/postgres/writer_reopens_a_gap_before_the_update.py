@@ -16,9 +16,11 @@ with databases() as (world, server):
     at, shown = commit_and_show(db, 10)
     db.execute("CALL spanclock.discard_snapshots(); DROP TABLE part")
     db.execute("CREATE USER app IN ROLE pg_write_all_data")
-    if sys.argv[1:] == ["control"]:
+    if "control" in sys.argv:
         db.execute("ALTER EXTENSION spanclock UPDATE")
     with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
         psycopg.connect(pg.dsn, user="app", autocommit=True).execute("DELETE FROM spanclock.gaps")
+    if "dropped" in sys.argv:
+        db.execute("DROP USER app")
     again = answer(db, at)
 verdict(again != REFUSAL, f"a snapshot of {shown} was discarded, and now gives {again}")
