@@ -37,6 +37,10 @@ def note_failures(failed: set[str], settled: set[str]) -> None:
 def save(results: list[Result], times: Path) -> None:
     with times.open("a") as file:
         for result in results:
+            if result.verdict == "skipped" and not any(
+                    matches(result.name, pattern) for pattern in plan.MAY_SKIP):
+                result.verdict = "FAILED"
+                result.output += "\nIt skipped itself, and so checked nothing."
             print(result.name, result.verdict, f"{result.wall_s:.2f}", f"{result.cpu_s:.2f}",
                   sep="\t", file=file)
             log_of(result.name, LOGS).write_text(f"{result.output}\n")

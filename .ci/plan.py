@@ -14,6 +14,9 @@ from schedule import CORES, ROOT, Check, from_json, tests_in  # noqa: E402
 THREADED_PARTS = ["agent_daemon", "cli", "clock", "judge", "lab_run", "ledger", "monitor", "os",
                   "reader", "server_daemon", "xdp"]
 FUZZERS = sorted(file.stem for file in ROOT.glob("tests/fuzz/*.cc"))
+# Any other check fails if it skips itself. tests/cases/play.py knows which cases may, and the stage
+# `chrony` runs those two tests.
+MAY_SKIP = ["cases/*", "*/Ntp.ChronyFollowsTheFeed", "*/Utc.ComesFromChronyd"]
 REPORTS = ROOT / "build-ci/reports"
 
 
@@ -38,7 +41,8 @@ def build(name: str, *targets: str) -> Check:
 
 
 def script(name: str, needs: list[str], cores: int = 4, alone: bool = False) -> Stage:
-    check = Check(name, shell_function(name, cores), cores, realtime=True, alone=alone)
+    check = Check(name, shell_function(name, cores), cores, realtime=True, alone=alone,
+                  timeout_s=1800)
     return Stage(name, ["build", *needs], lambda: [check])
 
 
