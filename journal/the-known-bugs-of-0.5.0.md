@@ -78,7 +78,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K72 | A scope waits 17 minutes for an era, where level 3 doesn't. | open | one form: `replacing_a_dead_server_ends_the_sites_scope` |
 | K73 | Reads are refused, waits are too long, or spans too wide. | open | tests/sim/scenarios_test.cc names the failing seeds among the first 300 |
 | K74 | A host rejects the cluster until it reboots. | fixed | `host_rejects_the_era_after_a_restore` |
-| K75 | 3,000 cold hosts get no time in 120 s. | a lead, not yet tried |  |
+| K75 | 3,000 cold hosts get no time in 120 s. | did not reproduce | in one simulated run of three such servers, all 3,000 had the time after 9.4 s |
 | K76 | Hosts don't find their servers. | a lead, not yet tried |  |
 | K77 | `recover --trust-hosts` is refused because a host "gets new frames from elsewhere", though all servers answer. | a lead, not yet tried |  |
 | K78 | `key rotate retire` cuts a machine off. | open | `retire_cuts_off_rare_remote_reader` |
@@ -104,23 +104,23 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K98 | A site's scope widens toward 125 ms, for many minutes. | open | `init-disks-leave-scope-wide` |
 | K99 | Hosts are 11 to 130 ms wide, and narrow slowly. | open | `seed-142007047`, `seed-142018656` |
 | K100 | Spans stay at half of a freeze. | no bug | the second exception on width allows it; `only-timed-site-freezes-beside-a-voter` |
-| K101 | Spans stay wide for many minutes. | open, with no case | no attempt yet |
+| K101 | Spans stay wide for many minutes. | open | `jump-beside-one-server-and-two-hosts` |
 | K102 | A site stays wide after one of its two servers has lied. | open | `seed-71017338`, `seed-143007822`, `seed-91003277` |
-| K103 | Some hosts widen by 0.3 ms a second for as long as a cut lasts. | open, with no case | no attempt yet |
-| K104 | Hosts reach 6 ms. | a lead, not yet tried |  |
-| K105 | Hosts narrow slowly after a congestion of all links. | open, with no case | no attempt yet |
+| K103 | Some hosts widen by 0.3 ms a second for as long as a cut lasts. | open | `cut-between-two-servers-widens-hosts` |
+| K104 | Hosts reach 6 ms. | open, with no case | 12 simulated draws: in two, of five and six cuts, some servers passed 4.4 ms. The judge binds no host there |
+| K105 | Hosts narrow slowly after a congestion of all links. | open | `site-stops-during-a-congestion` |
 | K106 | A site stays wider than its share. | open, with no case | no attempt yet |
 | K107 | Other sites' own scopes widen for seconds, or take up to 10 s to narrow. | open | `lost-site-widens-the-scopes-of-others`, `linking-site-returns` |
 | K108 | A far host loses its floors, with an alarm, until it reboots. | open | `brief_jump_costs_the_floor_for_good` |
 | K109 | Hosts take over 3 s to recover. | open | `reboots-between-long-frames` |
 | K110 | A rebooted host's first read takes up to 3.6 s. Remote reads in a narrower scope also timed out twice, just over 3 s after their servers rebooted. | partly fixed | left on starved machines: `first_span_after_handback` |
 | K111 | A true `recover --down-for` leaves spans three times as wide: 0.186 ms, where 0.4.0 has 0.064 with no word. | fixed | `seed-1475` |
-| K112 | A region's scope widens by up to 0.3 ms a second in all its sites. | open, with no case | no attempt yet |
+| K112 | A region's scope widens by up to 0.3 ms a second in all its sites. | open | `lossy-site-widens-its-whole-region` |
 | K113 | A new region starts near the refusal limit (243 ms), and takes minutes to narrow. | open, with no case | no attempt yet |
 | K114 | A region's scope starts at three times the cluster's width. | open | `region-that-comes-back-starts-wide` |
 | K115 | Hosts are wider than their network allows. | open | `seed-23`, `seed-57` |
 | K116 | Reads of 39 ms in a scope. | fixed | the judge no longer has that excuse, and seed 71 passes |
-| K117 | A site's scope stays wide after a cut has healed: 11 ms, 2.6 ms, or 21.5 where 20.9 is allowed. | open, with no case | no attempt yet |
+| K117 | A site's scope stays wide after a cut has healed: 11 ms, 2.6 ms, or 21.5 where 20.9 is allowed. | open | `servers-replaced-in-a-cut-stay-wide` |
 | K118 | A million hosts have 1.00 to 1.25 ms, where 0.4.0 has 0.57 to 0.71. The limit is 0.5. Cause unknown. | open, with no case | an aim for speed or scale |
 | K119 | Harrowgate misses its limit of 4.25 ms in two runs of three (4.276, 4.260). 0.4.0 meets it in all three. | open, with no case | an aim for speed or scale |
 | K120 | The target of 250,000 hosts holds none of its seven limits. | open, with no case | an aim for speed or scale |
@@ -146,8 +146,8 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K140 | Reads in a site's or region's scope are refused although the host reaches working servers of that scope. | open | `site-that-reboots-in-a-cut-refuses` |
 | K141 | Hosts are 46 ms wide, and the test allows them 290 s to get under 5 ms. | open | `reboot-of-all-servers-stays-wide` |
 | K142 | Spans stay wide although the operator gives a true `--down-for`. | open | `short-outage-loses-a-long-ones-credit` |
-| K143 | Hosts took 8.5 s to narrow, where 0.4.0 took 0.9. Not traced. | a lead, not yet tried |  |
-| K144 | Hosts reach 7.9 ms within 40 s, though one site should stay narrow. | a lead, not yet tried |  |
-| K145 | Widths are worse than before the work on half-broken sites. | open, with no case | no attempt yet |
-| K146 | Seeds fail on width, and were never traced. | a lead, not yet tried |  |
+| K143 | Hosts took 8.5 s to narrow, where 0.4.0 took 0.9. Not traced. | open | `reboots-in-a-row-add-up`. Four simulated reboots leave 4.3 ms, as in 0.5.0, where 0.4.0 has 1.6 |
+| K144 | Hosts reach 7.9 ms within 40 s, though one site should stay narrow. | did not reproduce | in the simulator, the steerer's site kept 0.56 ms through a cut of 70 s. Only the other widened |
+| K145 | Widths are worse than before the work on half-broken sites. | did not reproduce | `lopsided` has 2.48 to 2.60 ms at seeds 1 to 8. The step was not tried |
+| K146 | Seeds fail on width, and were never traced. | open, with no case | 150014672 and 150014786 still fail on width. The other five pass, though the draws have changed since |
 | K147 | Frames stop, and all hosts widen. | open | `failing-disks-stop-the-frames` |
