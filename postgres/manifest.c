@@ -6,6 +6,7 @@
 #include <catalog/namespace.h>
 #include <catalog/pg_inherits.h>
 #include <catalog/pg_publication.h>
+#include <storage/bufmgr.h>
 #include <utils/builtins.h>
 #include <utils/lsyscache.h>
 #include <utils/rel.h>
@@ -13,6 +14,7 @@
 
 #include "catalogs.h"
 #include "gaps.h"
+#include "ledgers.h"
 #include "marks.h"
 #include "publisher.h"
 #include "tables.h"
@@ -27,13 +29,13 @@ typedef struct {
 } Entry;
 
 /* The places of an entry's names. The details are a ledger's columns, or a publication. */
-enum { kKind = 1, kSchema, kTable, kDetails };
+enum { kSource, kKind, kSchema, kTable, kDetails };
 
 static const char* name_at(const List* names, int place) {
   return place < list_length(names) ? list_nth(names, place) : "";
 }
 
-/* Those of one kind, or all if that is NULL. */
+/* Those of one kind, or all that speak of a dump if that is NULL. */
 static List* read_entries(const char* kind, Snapshot snapshot) {
   const Oid id = find_table(kManifest, AccessShareLock);
   if (!OidIsValid(id)) return NIL;
@@ -48,7 +50,8 @@ static List* read_entries(const char* kind, Snapshot snapshot) {
     *entry = (Entry){DatumGetInt64(values[0]), DatumGetInt64(values[1]),
                      split_names(TextDatumGetCString(values[2])), DatumGetObjectId(values[3]),
                      (int2vector*)DatumGetPointer(values[4])};
-    if (!kind || strcmp(name_at(entry->names, kKind), kind) == 0) entries = lappend(entries, entry);
+    if (strcmp(name_at(entry->names, kind ? kKind : kSource), kind ? kind : "dump") == 0)
+      entries = lappend(entries, entry);
   }
   table_close(table, AccessShareLock);
   return entries;
@@ -85,6 +88,41 @@ void add_manifest_entry(int64 value, int64 checksum, const char* cause) {
 
 void note_dumps_stamps(void) { add_manifest_entry(0, 0, "dump,stamps"); }
 
+static bool has_pages(Oid id) {
+  Relation table = try_table_open(id, AccessShareLock);
+  if (!table) return false;
+  const bool has_some = RelationGetNumberOfBlocks(table) > 0;
+  table_close(table, AccessShareLock);
+  return has_some;
+}
+
+void note_trigger_on_inserts(Oid table) {
+  if (get_rel_relkind(table) != RELKIND_RELATION || get_attnum(table, "txn") <= 0 ||
+      !OidIsValid(find_table(kManifest, NoLock)) || peek_marks().closed_ns != kNeverUsed ||
+      has_pages(table))
+    return;
+  add_manifest_entry(0, 0,
+                     psprintf("restore,trigger,%s,%s",
+                              quote_identifier(get_namespace_name(get_rel_namespace(table))),
+                              quote_identifier(get_rel_name(table))));
+}
+
+bool has_triggered_rows(void) {
+  const List* entries = read_entries("trigger", SnapshotSelf);
+  for (int i = 0; i < list_length(entries); ++i) {
+    const Oid table = ((Entry*)list_nth(entries, i))->table;
+    if (!is_in_ledger(table) || !has_pages(table)) continue;
+    ereport(
+        WARNING,
+        errmsg(
+            "a trigger may have changed restored rows of \"%s\", so this database refuses the past",
+            get_rel_name(table)),
+        errhint("Restore with one job, or the section post-data last and apart."));
+    return true;
+  }
+  return false;
+}
+
 bool has_manifest(void) { return read_entries(NULL, SnapshotSelf) != NIL; }
 
 void delete_dumps_gap(void) {
@@ -119,8 +157,10 @@ static const char* difference_in(Entry* ledger, Snapshot snapshot) {
     return psprintf("\"%s\" has " INT64_FORMAT " rows, and the original had " INT64_FORMAT ".",
                     name, tally.rows, ledger->value);
   if (tally.checksum == ledger->checksum) return NULL;
-  return psprintf("\"%s\" has other values, as when a generated column's formula has changed.",
-                  name);
+  return psprintf(
+      "\"%s\" has other values, as when a generated column's formula has changed, or a parallel "
+      "restore has run a trigger on its rows.",
+      name);
 }
 
 int64 restored_up_to(Snapshot snapshot) {

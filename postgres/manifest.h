@@ -22,6 +22,13 @@ bool is_manifest_entry(const char* cause);
 /* Takes such a row. An entry is bound to its table and columns now, so that they may be renamed. */
 void add_manifest_entry(int64 value, int64 checksum, const char* cause);
 
+/* A parallel restore may make a parent's triggers before it has filled the partitions, and one of
+ * the data alone finds all triggers there. A dump without a manifest has no checksum to show what
+ * they did. Call the first as a trigger is made that can change new rows. The second warns if a
+ * ledger's rows came after such a one, and holds only until the first use. */
+void note_trigger_on_inserts(Oid table);
+bool has_triggered_rows(void);
+
 bool has_manifest(void);
 
 /* Deletes the gap for the commits that the dump lacked, once, if this transaction has subscribed to

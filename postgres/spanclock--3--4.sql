@@ -203,7 +203,8 @@ STRICT STABLE LANGUAGE c AS 'MODULE_PATHNAME', 'sql_tally';
 --   rows, checksum, 'dump,ledger,SCHEMA,TABLE,COLUMN...'   with its partitions; -1 if not counted
 --   0, 0, 'dump,publication,spanclock,TABLE,PUBLICATION'
 -- A restore computes generated columns anew, so the checksum covers them and the columns that they
--- read. A publication with a row filter is left out, since it would come back without that.
+-- read. It covers all columns if a trigger could change restored rows.
+-- A publication with a row filter is left out, since it would come back without that.
 CREATE FUNCTION spanclock.manifest_of_dump()
 RETURNS TABLE (value bigint, checksum bigint, names text)
 STABLE LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
@@ -212,14 +213,19 @@ STABLE LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     WHERE tgfoid = 'spanclock.refuse_change'::regproc AND tgname = 'spanclock_change'
       AND tgparentid = 0
     UNION ALL SELECT oid, tgrelid, root FROM pg_trigger JOIN parts ON tgparentid = guard
-  ), summed (root, columns) AS (
-    SELECT root, string_agg(DISTINCT quote_ident(used.attname), ',')
+  ), changeable (root, name) AS (
+    SELECT root, used.attname
     FROM parts JOIN pg_attribute made ON made.attrelid = part AND made.attgenerated <> ''
       JOIN pg_attrdef formula ON (adrelid, adnum) = (part, made.attnum)
       JOIN pg_depend ON (classid, objid, refclassid, refobjid)
                         = (formula.tableoid, formula.oid, 'pg_class'::regclass, part)
       JOIN pg_attribute used ON (used.attrelid, used.attnum) = (part, refobjsubid)
-    WHERE used.attnum > 0 GROUP BY root
+    WHERE used.attnum > 0
+    UNION SELECT root, attname
+    FROM parts JOIN pg_trigger ON tgrelid = part JOIN pg_attribute ON attrelid = part
+    WHERE tgtype & 7 = 7 AND attnum > 0 AND NOT attisdropped  -- BEFORE INSERT, FOR EACH ROW
+  ), summed (root, columns) AS (
+    SELECT root, string_agg(quote_ident(name), ',' ORDER BY name) FROM changeable GROUP BY root
   )
   SELECT CASE WHEN every(count IS NOT NULL) THEN sum(count)::bigint ELSE -1 END,
          coalesce(sum(tally.checksum) % 9223372036854775808, 0)::bigint,

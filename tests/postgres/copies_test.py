@@ -91,6 +91,24 @@ class Copies(LedgerCase):
         self.assertEqual(copy.execute(published).fetchall(), self.db.execute(published).fetchall())
         self.assert_whole(copy)
 
+    def test_a_trigger_on_restored_rows_costs_the_past_unless_a_checksum_clears_it(self) -> None:
+        for self.version, change, fires, is_whole in (
+                ("4", 1, True, False), ("4", 0, True, True), ("4", 1, False, True),
+                ("3", 1, True, False), ("3", 1, False, True)):
+            with self.subTest(version=self.version, change=change, fires=fires):
+                self.name = f"triggered_{self.copies}"
+                self.create_ledger(db := self.create_database(self.name))
+                db.execute(f"""CREATE FUNCTION add() RETURNS trigger LANGUAGE plpgsql
+                      AS 'BEGIN NEW.amount := NEW.amount + {change}; RETURN NEW; END';
+                    CREATE TRIGGER add BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION add();
+                    INSERT INTO entries VALUES (1)""")
+                at_ns = latest(db)
+                copy = self.restore(self.dump("-s") + self.dump("-a") if fires else self.dump())
+                if is_whole:
+                    self.assertEqual(snapshot(copy, at_ns), [1 + change])
+                else:
+                    self.assertRaises(errors.SnapshotTooOld, snapshot, copy, at_ns)
+
     def test_a_generated_column_keeps_its_functions(self) -> None:
         self.db.execute(FEES.format("RETURN $1 * rate()"))
         for change in NEW_RATE, "ALTER FUNCTION fee_of STRICT":
