@@ -124,6 +124,12 @@ TEST_F(Formats, QuotesHideNoRowThatLacksItsSpan) {
   EXPECT_EQ(outcome_of("Trades|||\n" + header + "a|1|2|\"x\n\ny||\"\nc|3|4|\n"), "1/0/0");
 }
 
+TEST_F(Formats, QuotesHideNoRowBesideANoteOfTwoLines) {
+  const std::string start = "id,earliest_ns,latest_ns,note,desk\na,5,6,\"as agreed\nby phone,fx\n";
+  for (const char* note : {"pipes of 5\"", "pipes\nof 5\""})
+    EXPECT_THAT(outcome_of(start + "b,1,2," + note + ",fx\n"), HasSubstr("look like rows")) << note;
+}
+
 TEST_F(Formats, QuotesHideNoRows) {
   for (const std::string_view rows : {
            "1,ok,50,60\n2,\"cut sho,70,80\n3,ok,10,20\n4,pipe 5\",90,99\n",

@@ -244,7 +244,9 @@ Result<> CsvRecord::check_shape(const CsvHeader& header) const {
     int rows = 0;
     for (std::string_view rest = text_; !rest.empty();) {
       const std::string_view line = take_line(rest);
-      rows += looks_like_whole_row(line, header) ? 1 : 0;
+      // Only the last line can hold the record's own later stamps.
+      const bool begins_row = !rest.empty() && looks_like_row(line, header);
+      rows += begins_row || looks_like_whole_row(line, header) ? 1 : 0;
     }
     if (rows > 1)
       return fail(
