@@ -7,7 +7,7 @@ Found by three testers, all models: of stress (the first four), of the servers' 
 | A wall step aborted an agent whose region had a long name. | Its notes outgrew 1,216 bytes. The test of their size left two newer fields out. | They have 1,312. | `wall_step_aborts_agent_in_long_named_region` |
 | Up to 41 sound anchors aborted together. | A report had 160 links, and a later list with no limit. | `body_of` drops links to former anchors until it fits. | `long_report_aborts_all_sound_anchors` |
 | At level 4, every steerer aborted after some 200 regions had ended. | The table of scopes passed 64 KiB. | `check_scope_room` refuses the change. | `renamed_regions_abort_every_steerer` |
-| `--site` with 1,000 bytes aborted the agent. | Only the file's names were checked. | It exits 2, as it does for `--name`. | `long_site_name_stops_the_agent` |
+| `--site` with 1,000 bytes aborted the agent. | Only the file's names were checked. | It exits 2, as it [did for a while](../kubernetes/helm-long-node-name-stops-agent.md) for `--name`. | `long_site_name_stops_the_agent` |
 | A dead anchor aborted the steerer of 96. | With long frames it counted both as answering and as out of reach. | One test decides. | `dead_anchor_crashes_steerer_of_96` |
 | The first entry of UTC aborted servers at their limit of threads. | That thread started late. | It starts with the server. A late start of HTTP fails with an error. | `first_utc_entry_aborts_server_at_thread_limit` |
 

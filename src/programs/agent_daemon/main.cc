@@ -8,6 +8,7 @@
 #include "library/feeds/feeds.h"
 #include "platform/config/key_files.h"
 #include "platform/os/background.h"
+#include "platform/os/log.h"
 #include "platform/os/process.h"
 #include "platform/os/resolve.h"
 #include "platform/os/signals.h"
@@ -105,8 +106,6 @@ Result<Options> parse_options(int argc, char** argv) {
   }
   if (options.site && (options.site->empty() || options.site->size() > kLongestName))
     return fail("--site needs a name of 1 to {} bytes", kLongestName);
-  if (options.name && options.name->size() > kLongestName)
-    return fail("--name takes up to {} bytes", kLongestName);
   if (optind < argc) return fail("unexpected '{}'; a file goes after --config", words[optind]);
   if (options.data_dir.empty()) options.data_dir = Path(options.config).parent_path() / "data";
   return options;
@@ -116,6 +115,8 @@ Result<AgentConfig> load(const Options& options) {
   AgentConfig config = TRY(load_agent_config(options.config));
   config.site = options.site.value_or(config.site);
   config.name = options.name.value_or(config.name);
+  if (config.name.size() > kLongestName)
+    log(Level::warning, "`spanclock hosts` shows only the first {} bytes of --name", kLongestName);
   if (options.page) config.page = *options.page;
   if (options.listen) config.listen = options.listen;
   if (options.software_clock) config.software_clock = *options.software_clock;
