@@ -33,7 +33,7 @@ So clusters of 0.5.0 are covered on their ports, and so is a high `ntp` port. Th
 
 **Cost.** One idle process on each server. A unit with another `User=` needs that on its holder too, and nothing else can use those ports on another address.
 
-**Left.** A daemon that is started by hand on a high port, with no holder. And a holder can't restart beside a daemon that listens on `[::]`, until that restarts too.
-At first it couldn't beside any, as the tester of this fix, a model, found (`restarted_holder_leaves_ports_free`).
+**Left.** A daemon that is started by hand on a high port, with no holder.
+At first a holder [could swallow requests](holder-swallows-requests.md), and couldn't restart beside its daemon, as the tester of this fix, a model, found (`restarted_holder_leaves_ports_free`).
 
 **Tests.** The case `packaged_daemons_keep_their_ports`. `local_user_takes_servers_port` has no holder, and is expected to fail.

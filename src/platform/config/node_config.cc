@@ -117,15 +117,15 @@ Result<AdminConfig> load_admin_config(const Path& file) {
   return top.finish(AdminConfig{read_seeds(top, true), read_keys_path(top)});
 }
 
-Result<std::vector<Address>> ports_named_in(const Path& file) {
+Result<std::vector<uint16_t>> ports_named_in(const Path& file) {
   const Table top = TRY(Table::load(file));
   const bool is_server = top.has("address");
   const char* servers_key = top.has("listen") ? "listen" : "address";
   const auto text = top.text(is_server ? servers_key : "ntp");
-  if (!text) return std::vector<Address>{};
+  if (!text) return std::vector<uint16_t>{};
   const HostAndPort named = TRY(split_host(*text));
-  const Address address = named.numeric().value_or(Address::v4(0, named.port));
-  return is_server ? std::vector{address, address.control()} : std::vector{address};
+  const Address address = {.port = named.port};
+  return is_server ? std::vector{address.port, address.control().port} : std::vector{address.port};
 }
 
 Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {

@@ -70,9 +70,8 @@ struct AdminConfig {
 Result<ServerConfig> load_server_config(const Path& file);
 Result<AgentConfig> load_agent_config(const Path& file);
 Result<AdminConfig> load_admin_config(const Path& file);
-// The UDP ports that a server or an agent serves. It takes a name for 0.0.0.0, and checks nothing
-// else.
-Result<std::vector<Address>> ports_named_in(const Path& file);
+// The UDP ports that a server or an agent serves. It checks nothing else.
+Result<std::vector<uint16_t>> ports_named_in(const Path& file);
 
 // Paths inside the file's folder are written relative to it, so that the folder can be moved.
 Result<> write_config(const Path& file, const ServerConfig& config, Sync sync = Sync::durable);

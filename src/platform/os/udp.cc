@@ -157,22 +157,31 @@ size_t ReceiveBuffer::capacity() const { return slots_->slots.size(); }
 
 Result<UdpSocket> UdpSocket::open(const Address& local, const UdpOptions& options) {
   auto socket = bound_to(local, options);
-  if (socket || options.sharing != Sharing::first || !secure_getenv("SPANCLOCK_PORTS_HELD"))
-    return socket;
-  UdpOptions joining = options;
-  joining.sharing = Sharing::further;
-  socket = bound_to(local, joining);
-  if (!socket) return fail("{} (`spanclock hold-ports` must run as this user)", socket.error());
-  // The kernel prefers a socket with any other address to the holder's.
-  socket->place_ = local.ip == Ip{} ? 1 : 0;
+  if (options.sharing != Sharing::first || !secure_getenv("SPANCLOCK_PORTS_HELD")) return socket;
+  if (!socket) {
+    UdpOptions joining = options;
+    joining.sharing = Sharing::further;
+    socket = bound_to(local, joining);
+    if (!socket) return fail("{} (`spanclock hold-ports` must run as this user)", socket.error());
+    // The kernel prefers a socket with any other address to the holder's.
+    const UdpSocket like_holders = TRY(bound_to(kAnyAddress, {}));
+    socket->place_ = socket->local_.ip == like_holders.local_.ip ? 1 : 0;
+  }
   direct_all_to(socket->fd_, socket->place_);
   return socket;
 }
 
-// It joins a daemon that runs, unless it would then be among that one's own sockets.
-Result<UdpSocket> hold_port(const Address& daemons) {
-  const Sharing sharing = daemons.ip == Ip{} ? Sharing::first : Sharing::further;
-  return UdpSocket::open({.port = daemons.port}, {.sharing = sharing, .receive_bytes = 1});
+// When a holder ends, the kernel moves the last socket into its place, so that is one which nothing
+// chooses. A holder that starts later comes behind it.
+Result<> UdpSocket::close_ranks() {
+  if (place_ == 0) return {};
+  UdpSocket last = TRY(bound_to(local_, {.sharing = Sharing::further}));
+  last_in_rank_ = std::move(last.fd_);
+  return {};
+}
+
+Result<UdpSocket> hold_port(uint16_t port) {
+  return UdpSocket::open({.port = port}, {.sharing = Sharing::further, .receive_bytes = 1});
 }
 
 Result<UdpSocket> UdpSocket::bound_to(const Address& local, const UdpOptions& options) {

@@ -77,6 +77,8 @@ class UdpSocket {
   const Address& local() const { return local_; }  // with the port that was picked
   // Of the first socket of a shared port, as a program that chooses among them counts.
   uint32_t place() const { return place_; }
+  // Call it on that socket once all others have joined, so that they keep their places.
+  Result<> close_ranks();
   void abandon() { fd_.abandon(); }
 
   // Moves to another port that the kernel picks, unless `open` was given one. A NAT or a firewall
@@ -104,12 +106,13 @@ class UdpSocket {
   bool ipv6_;
   bool shared_;
   uint32_t place_ = 0;
+  Fd last_in_rank_;
 };
 
 // Keeps other users from a port, on every address. This user's processes can open it if their
 // environment has SPANCLOCK_PORTS_HELD, and then get all of its datagrams. They can't tell the
 // holder from a second daemon, so whoever sets that must run only one.
-Result<UdpSocket> hold_port(const Address& daemons);
+Result<UdpSocket> hold_port(uint16_t port);
 
 // For local clusters: `count` addresses on `ip` whose port, and the two above it, are free now.
 // They lie below the range from which the kernel picks ports, so a restart finds its own free.

@@ -14,8 +14,8 @@ namespace sc::cli {
 void run_hold_ports(const HoldPortsOptions& options) {
   const Signals signals{SIGINT, SIGTERM};
   std::vector<UdpSocket> held;
-  for (const Address& at : or_reject(ports_named_in(options.config))) {
-    if (at.port >= IPPORT_RESERVED) held.push_back(or_stop(hold_port(at)));
+  for (const uint16_t port : or_reject(ports_named_in(options.config))) {
+    if (port >= IPPORT_RESERVED) held.push_back(or_stop(hold_port(port)));
   }
   notify_systemd("READY=1");
   while (!held.empty() && !signals.next()) wait_readable(signals.fd(), std::nullopt);

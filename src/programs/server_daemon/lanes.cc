@@ -114,6 +114,7 @@ Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t cou
     auto socket = TRY(UdpSocket::open(local, options));
     sockets.push_back(std::move(socket));
   }
+  TRY(sockets.front().close_ranks());
   return sockets;
 }
 
