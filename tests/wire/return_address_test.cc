@@ -31,6 +31,18 @@ TEST_F(Passes, HoldForOneAddressAtOneProcessForAWhile) {
   EXPECT_TRUE(PassIssuer(Secret{3}).challenge(second, command, keys, 59s));
 }
 
+TEST_F(Passes, HoldForAMachineOnceItsCommandHasChangedPorts) {
+  const auto from_port = [&](uint16_t port) { return Address{command.ip, port}; };
+  Bytes sent = first;
+  for (const uint16_t port : {1, 2}) {
+    const Bytes challenge = issuer.challenge(sent, from_port(port), keys, 59s).value();
+    sent = marked(request, PassOffer::open(challenge, admin).value().pass, admin);
+  }
+  EXPECT_FALSE(issuer.challenge(sent, from_port(3), keys, 89s));
+  EXPECT_TRUE(issuer.challenge(sent, from_port(3), keys, 90s));
+  EXPECT_TRUE(issuer.challenge(sent, Address::v4(0x0a000002, 3), keys, 59s));
+}
+
 TEST_F(Passes, AreOfferedToNeitherOlderCommandsNorForgers) {
   EXPECT_FALSE(issuer.challenge(request, command, keys, 0s));
   Bytes forged = first;

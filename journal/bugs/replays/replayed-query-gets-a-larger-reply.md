@@ -13,8 +13,7 @@ The pass lies in a word of the header that 0.5.0 leaves 0 and ignores. So both m
 | Remember nonces | Each other server, and each restart, would answer once more. |
 | Refuse commands of 0.5.0 | They must work through an upgrade. |
 
-**Cost.** One more round trip to each server for a command, and again every minute or less. Commands no longer work through a relay that takes a new port for each datagram, as the tester of this fix, a model, showed.
-A pass for the whole machine would mend that, but let replays reach any of its ports.
+**Cost.** One more round trip to each server for a command, and again every minute or less. At first it also [stopped commands behind some relays](relay-with-a-port-per-datagram-stops-commands.md).
 
 **Left.** Queries that were recorded from older commands work until the keys are rotated.
 

@@ -6,6 +6,17 @@
 #include "common/wire/codec.h"
 
 namespace sc {
+namespace {
+
+// The first half of a pass is for a machine, and the second for one of its ports, or blank for all.
+constexpr size_t kHalf = Pass{}.size() / 2;
+
+Pass for_any_port(Pass pass) {
+  std::fill(pass.begin() + kHalf, pass.end(), 0);
+  return pass;
+}
+
+}  // namespace
 
 PassOffer::Request PassOffer::name_of(ByteView request) {
   Request name;
@@ -29,9 +40,11 @@ Bytes marked(ByteView request, const Pass& pass, const AdminKeys& keys) {
 
 Pass PassIssuer::pass_for(const Address& address, Duration now) const {
   Bytes text;
-  Encoder{text}(address, now / kPeriod);
   Pass pass;
-  std::copy_n(mac_of(text, secret_).begin(), pass.size(), pass.begin());
+  Encoder{text}(address.ip, now / kPeriod);
+  std::copy_n(mac_of(text, secret_).begin(), kHalf, pass.begin());
+  Encoder{text}(address.port);
+  std::copy_n(mac_of(text, secret_).begin(), kHalf, pass.begin() + kHalf);
   return pass;
 }
 
@@ -42,8 +55,12 @@ std::optional<Bytes> PassIssuer::challenge(ByteView packet, const Address& from,
   if ((header.channel != Channel::admin_request && header.channel != Channel::fleet_request) ||
       mark.hallmark == 0)
     return std::nullopt;
-  const Pass pass = pass_for(from, now);
-  if (mark.pass == pass || mark.pass == pass_for(from, now - kPeriod)) return std::nullopt;
+  Pass pass = pass_for(from, now);
+  for (const Pass& valid : {pass, pass_for(from, now - kPeriod)}) {
+    if (mark.pass == valid || mark.pass == for_any_port(valid)) return std::nullopt;
+    // A relay may take a new port for each datagram.
+    if (for_any_port(mark.pass) == for_any_port(valid)) pass = for_any_port(pass);
+  }
   const auto opened = open_sealed(packet, header.channel, keys.cluster, keys.admin);
   if (!opened) return std::nullopt;
   return seal(Channel::pass, keys.cluster, *opened->key, encode(PassOffer::name_of(packet)),
