@@ -1,4 +1,5 @@
-"""Right: UTC is contained though a machine's clock is stepped behind chronyd (U1, U7).
+"""Right: UTC is contained though a machine's clock is stepped behind chronyd, and is read
+again once chronyd has caught up (U1, U7).
 Trigger: chronyd polls its source with `xleave`, so a measurement is a poll old when it shows. Just
 after a poll, the wall clock steps back by 6 s, and the server starts as if for the first time since
 the boot. The control has no step."""
@@ -41,9 +42,15 @@ if sys.argv[1:] != ["control"]:
     references.wall_shift.value = -6 * S
 shimmed = {**os.environ, "LD_PRELOAD": "/run/t/shim.so"}
 subprocess.Popen(server.args, env=shimmed, stderr=subprocess.DEVNULL)
-wrong, worst, refused = references.watch(clock, 25)
+# chronyd takes about seven polls to catch up. Reads are refused if it updates its time before that.
+began, is_back = time.monotonic(), False
+wrong, worst, _ = references.watch(clock, 25)
+while not wrong and not is_back and time.monotonic() < began + 200:
+    is_good = references.states() == ["good"]
+    wrong, worst, refused = references.watch(clock, 2)
+    is_back = is_good and not refused
 print(
-    f"in the 25 s after the start, reads missed UTC for {wrong:.1f} s, by up to {worst:.1f} ms, "
-    f"and were refused for {refused:.1f} s"
+    f"{time.monotonic() - began:.0f} s after the start, reads have missed UTC for {wrong:.1f} s, "
+    f"by up to {worst:.1f} ms; the reference gives it again: {is_back}"
 )
-sys.exit(1 if wrong or references.miss(clock) is None else 0)
+sys.exit(1 if wrong or not is_back else 0)
