@@ -5,7 +5,7 @@ import sys
 import time
 from pathlib import Path
 
-from world import World, until, verdict
+from world import MS, World, until, verdict
 
 OLD, NEW, H = ["s1", "s2", "s3"], ["n1", "n2", "n3"], ["h1", "h2", "h3"]
 
@@ -42,8 +42,11 @@ def judge_a_host_that_meets_strays(takeovers: int, changes: int) -> None:
             must("settings", "set", "--poll-ms", 150 + n, at="old")
         w.cuts = {pair for pair in w.cuts if w.number("h1") not in pair}
         time.sleep(20)
-        widths = {who: round((high - low) / 2e6, 2) for _, _, low, high, who in list(w.reads)}
+        reads = list(w.reads)
+        widths = {who: round((high - low) / 2e6, 2) for _, _, low, high, who in reads}
         if widths["h1"] > 2:
-            until(lambda: max(widths["h2"], widths["h3"]) < 2, 0.1, f"all are wide: {widths}")
+            # Hosts sync at different moments, so the others may be narrow again a little sooner.
+            others = max(r[3] - r[2] for r in reads if r[4] != "h1" and r[0] > reads[-1][0] - 10**9)
+            until(lambda: others < 4 * MS, 0.1, f"all were wide: {others / 2e6} ms, then {widths}")
         said = f"20 s after h1 reaches the strays, the half-widths are {widths} ms"
         verdict(widths["h1"] > 2, said)

@@ -49,7 +49,7 @@ with Net([3], hosts=3, burst=5, drift=0.3, spares={"a4": "a"}) as w:
         w.jump("a1", wall=lost)
     w.heal()
     sleep(6)
-    status = w.status()
+    status = until(w.status, 5) or {}
     members = [m["name"] for m in status.get("members", [])]
     obeyed = "operator's order" in (w.D / "a1.log").read_text()
     verdict(

@@ -28,8 +28,8 @@ class OtherSource(socket.socket):
         self.n = len(Truth.silent) - 1
         threading.Thread(target=references.source, args=[self.n, self], daemon=True).start()
 
-    def recvfrom(self, size: int, flags: int = 0) -> tuple[bytes, object]:
-        request = super().recvfrom(size, flags)
+    def recvmsg(self, *sizes: int) -> tuple[bytes, list[tuple[int, int, bytes]], int, object]:
+        request = super().recvmsg(*sizes)
         self.polls += 1
         Truth.silent[self.n] = self.polls <= 2
         return request
