@@ -520,7 +520,9 @@ TEST(Measurements, AStepByOneFastPulseDoesNotPassForDriftWhileTheServerIsDown) {
     for (Duration raw{}; raw < 1h + 400s; raw += raw == 200s ? 1h : kReferencePeriod) {
       const Duration moved = raw <= 200s ? 0s : step;
       const WallReading clocks{.wall = raw + start + moved, .adjusted = start + moved};
-      news = reference.read(on_pulses(start, raw), 1, clocks, clocks, 100);
+      Tracking tracking = on_pulses(start, raw);
+      tracking.pulse_rate = 16;
+      news = reference.read(tracking, 1, clocks, clocks, 100);
       if (raw < 200s) continue;
       ASSERT_LE(news.value().utc.earliest, UtcTime{raw + start}) << step / 1ms;
       ASSERT_GE(news->utc.latest, UtcTime{raw + start}) << step / 1ms;
@@ -544,8 +546,88 @@ TEST(Measurements, OldSamplesGiveWayOnlyToASourceThatRulesThemOut) {
       tracking.numbered_within = within;
       news = reference.read(tracking, 1, clocks, clocks, 100);
     }
-    EXPECT_EQ(news.value().state == ReferenceState::good, within == 5ms);
+    EXPECT_EQ(news.value().utc.latest < UtcTime{start + 5h + 399'950ms}, within == 5ms);
+    EXPECT_LT(news->utc.half_width(), within + 1ms);
   }
+}
+
+// The server stops after `ran`, and meanwhile the wall clock may be stepped by whole pulses.
+struct Stop {
+  Duration ran = 200s;
+  Duration down = 30min;
+  Duration step{};
+  uint32_t pulse_rate = kMostPulses;
+  std::function<void(Duration, Tracking&)> change = [](Duration raw, Tracking& tracking) {
+    tracking.was_gathering = raw == 1s;
+  };
+};
+
+// UTC as the reference gives it 200 s after the stop, less the truth.
+UtcSpan after(const Stop& stop) {
+  Reference reference;
+  reference.set_leap_list(LeapList::needless());
+  const Duration start = (kMidnight - 100h).time_since_epoch();
+  const Duration end = stop.ran + stop.down + 200s;
+  ReferenceNews news;
+  for (Duration raw{}; raw <= end; raw += raw == stop.ran ? stop.down : kReferencePeriod) {
+    const Duration adjusted = start + (raw <= stop.ran ? 0s : stop.step);
+    const WallReading clocks{.wall = raw + adjusted, .adjusted = adjusted};
+    Tracking tracking = on_pulses(start, raw);
+    tracking.pulse_rate = stop.pulse_rate;
+    stop.change(raw, tracking);
+    news = reference.read(tracking, 1, clocks, clocks, 100);
+  }
+  return {news.value().utc.earliest - start - end, news->utc.latest - start - end};
+}
+
+void expect_truth_within(const UtcSpan& utc, Duration half_width) {
+  EXPECT_LE(utc.earliest, UtcTime{});
+  EXPECT_GE(utc.latest, UtcTime{});
+  EXPECT_LT(utc.half_width(), half_width);
+}
+
+TEST(Measurements, FewSamplesLetNoStepByWholePulsesHideInAStop) {
+  for (const Duration ran : {14s, 20s, 60s}) {
+    for (const Duration step : {-100ms, 100ms}) {
+      for (const uint32_t rate : {10U, kMostPulses})
+        expect_truth_within(after({.ran = ran, .step = step, .pulse_rate = rate}), 200ms);
+    }
+  }
+}
+
+TEST(Measurements, PulsesAreNoNarrowerThanTheirWitnessUnlessTheirRateIsKnown) {
+  const auto by_wide_source = [](Duration, Tracking& tracking) {
+    tracking.is_numbered = true;
+    tracking.numbered_within = 150ms;
+  };
+  for (const uint32_t rate : {10U, kMostPulses}) {
+    expect_truth_within(
+        after({.ran = 0s, .step = -100ms, .pulse_rate = rate, .change = by_wide_source}), 151ms);
+  }
+  expect_truth_within(after({.ran = 0s, .pulse_rate = 1, .change = by_wide_source}), 1ms);
+}
+
+TEST(Measurements, ABetterWitnessOrAnNtpSourceNarrowsThemAgain) {
+  for (const bool is_selected : {false, true}) {
+    const auto improves = [=](Duration raw, Tracking& tracking) {
+      const bool is_late = raw > 30min + 100s;
+      tracking.is_numbered = true;
+      tracking.numbered_within = is_late && !is_selected ? 500us : 150ms;
+      if (is_late && is_selected) tracking.measurement.value().spread = 0s;
+    };
+    expect_truth_within(after({.ran = 0s, .change = improves}), 1ms);
+  }
+}
+
+// Its error crept by 0.5 ms before the stop, so its samples agree on a rate that is 5 ppm off.
+TEST(Measurements, AJitteryReceiverIsFollowedAgainAfterAStop) {
+  const auto creeps = [](Duration raw, Tracking& tracking) {
+    const Duration polled = raw - raw % 4s;
+    if (polled > 100s && polled <= 200s)
+      tracking.measurement.value().ahead = (polled - 200s) / 200'000;
+  };
+  expect_truth_within(after({.pulse_rate = 1, .change = creeps}), 1ms);
+  expect_truth_within(after({.down = 5min, .change = creeps}), 1200us);
 }
 
 // With `filter 2`, chronyd shows at 112 s the mean of samples from 96 s and 112 s. The source is at

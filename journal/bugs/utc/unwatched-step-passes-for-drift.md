@@ -8,5 +8,6 @@ Left by [an earlier fix](fast-pulses-hide-a-step.md), whose author, a model, not
 
 **Cost.** If the oscillator wandered by over 1 ppm meanwhile, the reference spans both times, as after a step. The tester of this fix, a model, found that a receiver whose error saws within 0.5 ms stayed wide after any stop.
 So the rule applies only if the last 16 samples bear each other out. A slower saw would still pay, and with fewer samples a step may still hide. With Gaussian jitter that tester saw 2 of 26 long stops end wide, which was not run again.
+[Another rule](pulses-are-narrower-than-their-witness.md) has replaced this one.
 
 **Test.** `Measurements.AStepByOneFastPulseDoesNotPassForDriftWhileTheServerIsDown`. A real case would take half an hour.

@@ -15,7 +15,7 @@ Our first try aged only the verdict, and the slew still passed: a silent NTP sou
 
 **Tests.** The case `wide_ntp_source_numbers_fast_pulses`, `FirstPulse.*` and `Measurements.OldSamplesGiveWayOnlyToASourceThatRulesThemOut`.
 
-## Open: pulses whose period is within the best witness's error
+## Left: pulses whose period is within the best witness's error
 
 | run | pulses | the wall clock | the NTP source, whose error is 0.15 s |
 | --- | --- | --- | --- |
@@ -23,4 +23,4 @@ Our first try aged only the verdict, and the slew still passed: a silent NTP sou
 | B | ten a second | was stepped back by 0.1 s | is 0.05 s behind |
 
 Let B happen 0.1 s later. chronyd's replies are the same, since none gives the rate. The cautious branch is never to be narrower than the NTP source. That costs every receiver all that it is bought for.
-The case `fast_pulses_hide_a_step_within_ntp_error` is expected to fail.
+[It was taken later](pulses-are-narrower-than-their-witness.md), with a setting that gives the width back.

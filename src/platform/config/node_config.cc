@@ -2,6 +2,7 @@
 
 #include "platform/config/fields.h"
 #include "platform/os/resolve.h"
+#include "protocol/utc/tracking.h"
 
 namespace sc {
 namespace {
@@ -89,6 +90,7 @@ Result<ServerConfig> load_server_config(const Path& file) {
   config.chronyd = read_loopback(top, "chronyd", "127.0.0.1:323");
   config.leap_list =
       top.text("leap_list") == "none" ? Path{} : top.path("leap_list").value_or(config.leap_list);
+  config.pulse_rate = top.integer("pulse_rate", 1, kMostPulses);
   config.utc_log_dir = top.path("utc_log_dir").value_or(Path{});
   const Table testing = top.table("testing");
   config.software_clock = testing.path("software_clock").value_or(Path{});
@@ -148,6 +150,7 @@ Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
   out.address("chronyd", config.chronyd);
   if (config.leap_list != kDefaultLeapList)
     out.text("leap_list", config.leap_list.empty() ? "none" : config.leap_list.native());
+  if (config.pulse_rate) out.raw("pulse_rate", std::to_string(*config.pulse_rate));
   out.path("utc_log_dir", config.utc_log_dir);
   out.section("testing");
   out.path("software_clock", config.software_clock);

@@ -33,9 +33,10 @@ struct ServerConfig {
   std::string vmclock;                      // as in ClockOptions
   HostNames host_names;                     // of `self`
   std::string xdp_interface;                // where to answer hosts by AF_XDP; empty: nowhere
-  std::optional<Address> chronyd;     // the command port of this machine's, if it is a reference
-  Path leap_list = kDefaultLeapList;  // empty: that chronyd's sources never smear
-  Path utc_log_dir;                   // empty: `utc` in `data_dir`
+  std::optional<Address> chronyd;      // the command port of this machine's, if it is a reference
+  Path leap_list = kDefaultLeapList;   // empty: that chronyd's sources never smear
+  std::optional<uint32_t> pulse_rate;  // the highest of that chronyd's reference clocks
+  Path utc_log_dir;                    // empty: `utc` in `data_dir`
   // [testing]
   Path software_clock;  // the file of a software clock to run on
   Path events;          // every event is appended to it, as JSON Lines

@@ -67,7 +67,7 @@ std::vector<std::string> utc_warnings(const ClusterView& view) {
   if (too_wide && utc.age <= kStale) {
     warnings.emplace_back(
         "reads of UTC are refused: the references disagree, or their bounds are too wide; see "
-        "`chronyc tracking`");
+        "`chronyc tracking`, and with a `refclock`, `pulse_rate` in server.toml");
   } else if (!utc.offset || too_wide) {
     warnings.push_back(fmt::format("reads of UTC are refused: it takes {} of the {} references",
                                    listed / 2 + 1, listed));
