@@ -436,18 +436,23 @@ static Place present_place(const State* state) {
   return place;
 }
 
-static int unpacks(Place place) {
-  enum { kUnpackSequence = 92 };
+/* Python 3.9 also runs handlers while it unpacks a call's result, or loads where to store it. This
+ * gives the last instruction that does neither. */
+static long before_loads(Place place) {
+  /* UNPACK_SEQUENCE, EXTENDED_ARG, and LOAD_ CONST, NAME, ATTR, GLOBAL, FAST and DEREF. */
+  static const unsigned char kOpcodes[] = {92, 144, 100, 101, 106, 116, 124, 136};
+  long at = place.instruction;
+  if (at < 0 || strncmp(Py_GetVersion(), "3.9.", 4) != 0) return at;
   PyObject* bytes = PyObject_GetAttrString((PyObject*)place.code, "co_code");
-  const int found = bytes != NULL && PyBytes_AsString(bytes)[place.instruction] == kUnpackSequence;
-  Py_XDECREF(bytes);
-  return found;
+  if (bytes == NULL) return at;
+  while (at > 0 && memchr(kOpcodes, PyBytes_AsString(bytes)[at], sizeof kOpcodes) != NULL) at -= 2;
+  Py_DECREF(bytes);
+  return at;
 }
 
 static int is_last_begun_in_its_place(PyObject* stamp) {
   Place here = present_place(last_begun.state);
-  /* Python 3.9 also runs handlers between unpacking a pair and storing it. */
-  if (here.instruction == last_begun.place.instruction + 2 && unpacks(here)) here.instruction -= 2;
+  here.instruction = before_loads(here);
   return here.instruction >= 0 && memcmp(&here, &last_begun.place, sizeof here) == 0 &&
          PyLong_AsLong(PyTuple_GetItem(stamp, 0)) == last_begun.id.time_ns;
 }

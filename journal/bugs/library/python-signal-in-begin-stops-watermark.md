@@ -14,7 +14,8 @@ its text. Checking for signals at the end of `begin` only narrows the window. A 
 its own return, before 3.11.
 
 A later tester found that Python 3.9 also runs handlers after it has unpacked the pair from `begin_span`. That instruction now
-counts as the same place (`python_3_9_signal_in_begin_span_stops_watermark.py`).
+counts as the same place (`python_3_9_signal_in_begin_span_stops_watermark.py`). So do those that load where the id is to go: a fixer, a model, saw
+22 of 1,000 writers stick with `job.held = writer.begin()`, and none under 3.11 or 3.12.
 
 **Cost.** Two attribute reads in each `begin`.
 

@@ -1,6 +1,7 @@
 """Right: no id stays in flight when a signal's handler raises as it is begun (docs/streams.md).
 Trigger: Python 3.9, and `held, span = writer.begin_span()` under a time limit by SIGALRM. The
-program ends every id that reached `held`. The control calls `begin`."""
+program ends every id that reached `held`, which is a local, and then a global's attribute. The
+control calls `begin`."""
 import os
 import subprocess
 import sys
@@ -34,6 +35,8 @@ print(sum(clock.now().earliest_ns - writer.watermark() > 5e8 for writer in write
     "BEGIN", "held = writer.begin()" if "control" in sys.argv else "held, _ = writer.begin_span()"
 )
 with cluster() as (folder, nodes):
-    words = [os.environ["PYTHON39"], "-c", PROGRAM, nodes["hosts"][0]["page"]]
-    stuck = int(subprocess.check_output(words, env={"PYTHONPATH": install(folder)[0]}))
-verdict(stuck, f"after one time limit each, {stuck} of 2000 watermarks stand still")
+    stuck, environment = 0, {"PYTHONPATH": install(folder)[0]}
+    for program in (PROGRAM, PROGRAM.replace("held", "job.held")):
+        words = [os.environ["PYTHON39"], "-c", program, nodes["hosts"][0]["page"]]
+        stuck += int(subprocess.check_output(words, env=environment))
+verdict(stuck, f"after one time limit each, {stuck} of 4000 watermarks stand still")
