@@ -73,6 +73,7 @@ An older disk lacks the mark, and so errs safely. Such agents send no `attendanc
 chronyd's replies are the same, but the runs differ in `rate 10`, which is in chronyd's configuration on the same machine, and which the operator knows.
 **Rule.** The server is told the pulses' period (a setting, or chrony.conf's path), and a witness numbers pulses only if it lies wholly within 0.4 of that period, not 0.4 s.
 With no period known it is no narrower than the witness. Declared pulses of one a second cost nothing. A false declaration becomes an assumption.
+**Since [fixed](bugs/utc/pulses-are-narrower-than-their-witness.md)** by that rule, and so is the step while a server with under 16 samples is down.
 
 ## No argument ("no fix was tried", or "it stays open")
 

@@ -42,7 +42,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K36 | One sync is wrong by the smaller correction. | open, with no case | packet-stamps.md; it has only a unit test |
 | K37 | A reader of ClockBound's segments is wrong by the size of a step, a fast slew or a suspend. | open | `segments_miss_a_step_after_a_kill` |
 | K38 | An epoch is reused, or falls. | open, with no case | no attempt yet |
-| K39 | A reference's interval misses UTC. | partly fixed | left: `fast_pulses_hide_a_step_within_ntp_error` |
+| K39 | A reference's interval misses UTC. | fixed | for [up to 500 pulses a second](bugs/utc/pulses-are-narrower-than-their-witness.md) |
 | K40 | UTC is wrong, by 2 s in one record. | open | `cut_off_host_keeps_a_wrong_utc` |
 | K41 | `recover --no-host-survived` is taken although a host in reach can still read, so two eras give stamps. | open | `recover_overlooks_slow_agent_of_0_4_0` |
 | K42 | A false `recover` is obeyed though hosts could contradict it. | fixed | `false-recover-at-a-voter` |
@@ -133,7 +133,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K127 | Cluster time approaches UTC at 35 to 49 ppm, not 50. With an anchor away it is 25. | open | `lean-slowed-by-jitter` |
 | K128 | `--trust-wall-clocks` puts stamps up to an hour ahead of the date. | open | `one-fast-wall-clock-leads-the-era` |
 | K129 | Commands mislead or refuse good input. | partly fixed | the rest was not tried |
-| K130 | Monitoring misses or misnames a fault. | a lead, not yet tried |  |
+| K130 | Monitoring misses or misnames a fault. | open | `lone_server_is_said_to_be_outvoted`. By reading, an empty `.seen` stops `found` on purpose, and the error names the remedy. The other two parts were not tried |
 | K131 | Reads are out of order after `recover --down-for` with too long a duration. | partly fixed | bugs/recover/down-for-reaches-past-the-disks-last-frame.md |
 | K132 | A `--down-for` that was true when given is applied to a later gap. | fixed | `running_recover_vouches_for_the_next_outage` |
 | K133 | `order --doubtful` can prove a false order although no list was lost. | partly fixed | bugs/windows/suspend-lists-a-jump-forward-as-clear.md; an older image is left, with no case |
