@@ -55,6 +55,16 @@ TEST_P(ScenarioFile, Passes) {
 INSTANTIATE_TEST_SUITE_P(Simulated, ScenarioFile, testing::ValuesIn(scenario_files()),
                          name_of_file);
 
+// The judge excuses a frozen host while the servers are wide, so this says that they must narrow.
+TEST(Scenarios, ChallengedHostsStillOutvoteFrozenOnes) {
+  const auto scenario =
+      load_scenario(SOURCE_DIR "/tests/cases/windows/challenge-widens-sound-hosts.toml");
+  ASSERT_TRUE(scenario) << scenario.error();
+  const Exposure exposure = simulate(*scenario).exposure;
+  EXPECT_EQ(exposure.hosts_reported, 2);
+  EXPECT_LT(exposure.longest, 5s);
+}
+
 // The leeway passes these whether or not the servers wait, so this says that they must.
 TEST(Scenarios, ServersWaitWhereTooFewHostsHaveTheTime) {
   for (const char* name :

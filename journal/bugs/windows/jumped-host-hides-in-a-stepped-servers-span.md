@@ -25,7 +25,7 @@ or longer if hosts come late. A fixed wait of 1.6 s missed jumps of under a mill
 
 A new tester, a model, then froze three hosts of seven with the servers. The sound ones were challenged as they came, and the frozen ones stayed wrong (`challenges_disarm_the_sound_majority`).
 Until all are heard, a challenge now takes twice as many hosts that kept step as are ahead. Two that jump beside two sound ones are therefore wrong for 1.7 s, up from 0.8.
-That only makes it rare: the case, which freezes up to six times, failed 6 runs of 6 before and 1 of 25 after. **It stays open.**
+That only made it rare: the case, which freezes up to six times, failed 6 runs of 6 before and 1 of 25 after. [A challenged host now keeps its vote](challenges-disarm-the-sound-majority.md).
 
 **What stays open.** If every host jumps, none contradicts. That run is the same as a freeze of the servers alone, after which hosts are promised not to widen. In the case, the error lasts until drift covers it.
 Agents and servers of 0.5.0 act as before.

@@ -21,6 +21,9 @@ struct KeptSpan {
   Duration hop{};
   // Servers that rebooted regain their width at once from its old basis.
   std::optional<Estimate> before_outage;
+  // A challenge doesn't show that a span is wrong, so this stays the host's vote, until news
+  // contradicts it or is as narrow.
+  std::optional<Estimate> before_challenge;
   std::array<LocalTime, 2> bettered{};  // when each edge last was
   LocalTime matched;                    // when news last came close to both edges
   uint8_t sliding_rounds = 0;           // left, in which it slides toward the news
@@ -33,6 +36,8 @@ struct KeptSpan {
   bool add(const Agreed& agreed, Scope scope, const Rates& rates);
   // When news last tested both edges, by bettering or matching them.
   LocalTime tested() const;
+  // What a server is handed back, which is of the host's own site if `home`.
+  const std::optional<Estimate>& vote(bool home) const;
   // The counter may have stood still for so long.
   void raise(Duration lost);
   // Before news is taken, which is from another site if `away`. `needed` is when a server last

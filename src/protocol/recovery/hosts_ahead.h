@@ -7,7 +7,8 @@
 // counter. If some are ahead and others contradict them, one group is wrong. Where those ahead are
 // too few to win a vote, they are told to give their spans up for the servers', which hold both.
 //
-// That only widens spans, so it is safe whichever group is right.
+// That only widens their reads, and they still vote with the old spans. So it is safe whichever
+// group is right, and whichever hosts the server has yet to hear.
 
 #include <map>
 
