@@ -39,7 +39,13 @@ void Trust::resume(const HostMemory& memory, const PerScope<Era>& eras,
   ready_ = eras != PerScope<Era>{};
   confirmed_ = now;
   era_given_.all.fill(now);
-  if (memory.disproved.site != 0) floors_ = {{memory.disproved, FloorTrial::lost()}};
+  resume_disproved(memory.disproved);
+}
+
+void Trust::resume_disproved(const ListedFloor& floor) {
+  if (floor.site == 0 || !floors_.empty()) return;
+  floors_ = {{floor, FloorTrial::lost()}};
+  remember_floors();
 }
 
 // Its scopes' voters see to it that replaced servers stop, whatever the roster says. But its floor
@@ -212,9 +218,13 @@ void Trust::canvass(std::span<const Address> servers, size_t members) {
   ready_ = false;
 }
 
+bool Trust::canvassing() const {
+  return !ready_ && std::ranges::any_of(strangers_, &Stranger::canvassed);
+}
+
 void Trust::doubt_silences() {
   silences_doubted_ = true;
-  if (!ready_ && std::ranges::any_of(strangers_, &Stranger::canvassed)) tries_ = 0;
+  if (canvassing()) tries_ = 0;
 }
 
 bool Trust::admits_credit(const Declarations& credit, bool listens) {

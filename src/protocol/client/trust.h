@@ -106,6 +106,7 @@ class Trust {
   // Rule 5: a server that has a steerer has replied, or all have been asked.
   bool vouched() const { return vouched_ || canvassed_; }
   bool canvassed() const { return canvassed_; }
+  bool canvassing() const;
   // For a reader that has not been listening.
   void doubt_roster() { vouched_ = canvassed_ = false; }
   // Holds time back until these have had their say, or most of them have answered with a steerer.
@@ -120,6 +121,8 @@ class Trust {
   // Answers have caught the host's clocks at a fault, which may explain the beats that are on
   // trial.
   void excuse_beats();
+  // One that an earlier process left, before any reply. The first that is given counts.
+  void resume_disproved(const ListedFloor& floor);
   // Leaving this site now would leave its floor disproved for want of evidence.
   bool awaits_verdict(SiteId site) const;
   // The floor that an exchange may use. A host that has disproved one may be in another site than

@@ -1,0 +1,15 @@
+# Short timeouts add up to a silence
+
+Found by a tester of the core, a model. 0.5.0 has it too.
+
+A site's nearest server was frozen, and missed `--no-unmasked-site`. The other two were 60 ms away, and remote reads had a timeout of 20 ms. All 135 reads that succeeded were 3 s wrong.
+
+**Cause.** A reader believes one server once the others have been silent through three tries, which may take several reads. A late reply ends that count. But the library closed its socket after each timeout, so none ever came.
+
+**Rule: a silence counts only on a port that stayed open** (`RemoteRead::leave_port`). The port is kept while a canvass goes on from read to read. Whenever it is left, the tries begin again.
+
+**Cost.** A reader that rests on one server, because the others are dead, waits for them for 180 ms again after a timeout.
+
+**Not changed.** Tries of seeds outside the roster, by which a new handle finds out a stray, still add up over short reads. That is by reading; no case was tried.
+
+Test: the case of this name.
