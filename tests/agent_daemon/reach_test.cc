@@ -59,6 +59,35 @@ TEST(ReachFile, GivesTheNextAgentOfItsClusterTheLatestWindow) {
   EXPECT_FALSE(ReachFile(path, 1)[Scope::site]);
 }
 
+TEST(ReachFile, AScopeThatWasLeftKeepsNoAbsenceAlive) {
+  ReachFile file({}, 1);
+  for (const Scope scope : kScopes) file.note(scope, sound());
+  file.raise_unseen(kBoot, 20s);
+  EXPECT_EQ(file.unseen(kBoot), 20s);
+  file.note(Scope::cluster, sound());
+  EXPECT_EQ(file.unseen(kBoot), 0s);
+}
+
+TEST(ReachFile, TakesADisproofOnlyToAnotherBootInTheSameSite) {
+  constexpr ListedFloor kFloor{2, 19ms, 1};
+  ReachFile file({}, 1);
+  file.note_disproved(kBoot, 5, kFloor);
+  EXPECT_EQ(file.disproved_before(kBoot + 1, 5), kFloor);
+  EXPECT_EQ(file.disproved_before(kBoot, 5), ListedFloor{});
+  EXPECT_EQ(file.disproved_before(kBoot + 1, 6), ListedFloor{});
+}
+
+TEST(Reach, EveryReadFromBeforeARebootIsAsWideAsTheNextListSays) {
+  const Estimate last{kSynced, {kNoon, kNoon}};
+  const Reboot reboot = sound().reboot_into(last.span).value();
+  const DelayedSlot slot = DelayedSlot::of({{}, kEra, last}, {}, std::nullopt);
+  for (Duration jump = 1ms; jump < 20min; jump *= 2) {
+    const Span read = slot.at(kSynced + jump);
+    EXPECT_GE(read.half_width() * 1'000'000, (read.earliest - reboot.to()) * reboot.drift_ppm);
+  }
+  EXPECT_FALSE(sound().reboot_into(span_after(20min)));
+}
+
 TEST(DoubtBook, ALaterWindowEndsNoSoonerThanOneThatTheLastAgentLeft) {
   const DoubtBook book({}, {1, kNoon, kNoon + 1min}, kNoon);
   const DoubtfulWindow latest = book.latest({kNoon + 2s, kNoon + 3s, -1s}, 1, kEra);

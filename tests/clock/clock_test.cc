@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
+#include <sys/ioctl.h>
 
 #include <thread>
 
+#include "common/time/wall_steps.h"
 #include "platform/clock/software_clocks.h"
 #include "platform/os/resolve.h"
 #include "platform/os/udp.h"
@@ -45,6 +47,35 @@ TEST_F(SoftwareNode, AJumpStopsOtherThreadsUntilTheyHaveTheNewBaseline) {
   EXPECT_TRUE(reading.parting);
   EXPECT_NE(reading.instant.oscillator, old.oscillator);
   EXPECT_TRUE(other.now(clock.baseline()));
+}
+
+TEST_F(SoftwareNode, OnlyStepsBetweenTheSameTwoLooksAreMissed) {
+  const auto missed_after = [&](std::initializer_list<Duration> steps) {
+    for (const Duration step : steps) clocks.jump(0, Hand::wall, step);
+    return clock.read().missed_steps;
+  };
+  EXPECT_EQ(missed_after({50ms}), 0);
+  EXPECT_EQ(missed_after({-80ms}), 0);
+  EXPECT_EQ(missed_after({50ms, -80ms}), 1);
+  EXPECT_EQ(missed_after({50ms, -50ms}), 3);
+  clocks.jump(0, Hand::counter, 1ms);  // changes the sum, and is never counted
+  EXPECT_EQ(missed_after({}), 3);
+  std::this_thread::sleep_for(kLongestAbsence + 50ms);
+  EXPECT_EQ(missed_after({}), 3);
+  EXPECT_EQ(missed_after({50ms}), 3);
+  EXPECT_EQ(missed_after({50ms, -80ms}), 4);
+}
+
+// No test may step the machine's clock, so this one sets the timer's count as a restored process
+// does.
+TEST(WallStepAlarm, ReadsTheKernelsCount) {
+  const WallStepAlarm alarm;
+  EXPECT_EQ(alarm.count(), 0);
+  const uint64_t ticks = 3;
+  if (ioctl(alarm.fd(), _IOW('T', 0, uint64_t), &ticks) != 0)
+    GTEST_SKIP() << "this kernel has no TFD_IOC_SET_TICKS";
+  EXPECT_EQ(alarm.count(), ticks);
+  EXPECT_EQ(alarm.count(), ticks);
 }
 
 TEST_F(SoftwareNode, AWallJumpMovesNothingElse) {

@@ -13,7 +13,7 @@ class Lists : public LedgerFiles {
  protected:
   void set_list(std::string_view rows) {
     options.doubtful_paths = {folder + "/list"};
-    std::ofstream(options.doubtful_paths[0]) << "host,kind,from_ns,to_ns\n" << rows;
+    std::ofstream(options.doubtful_paths[0]) << columns << "\n" << rows;
   }
   // The host `sure` stamps at 0, and then `h` does.
   std::string outcome_at(int64_t earliest, int64_t latest, std::string_view rows) {
@@ -21,6 +21,8 @@ class Lists : public LedgerFiles {
     return outcome_of(
         fmt::format("id,host,earliest_ns,latest_ns\na,sure,0,0\nb,h,{},{}\n", earliest, latest));
   }
+
+  std::string columns = "host,kind,from_ns,to_ns";
 };
 
 TEST_F(Lists, AStampCountsOnlyWhollyInsideItsHostsList) {
@@ -56,6 +58,19 @@ TEST_F(Lists, ListsJoinAndAWindowOutweighsAClearTime) {
   EXPECT_EQ(outcome_at(150, 260, "h,clear,100,199\nH,clear,200,299\n"), "1/0/0");
   EXPECT_EQ(outcome_at(150, 160, "h,clear,0,199\nh,doubtful,0,155\n"), "0/1/0");
   EXPECT_EQ(findings.doubtful, 1);
+}
+
+TEST_F(Lists, ASpanThatIsWideEnoughToHaveJumpedOverARebootIsUnlisted) {
+  columns += ",reboot_from_ns,reboot_to_ns,reboot_drift_ppm";
+  const auto outcome_with = [&](std::string_view span) {
+    set_list("sure,clear,-9,9,,,\nh,clear,100,199,,,\nh,clear,1000,9000000,1000,2000,350\n");
+    return outcome_of(fmt::format("host,earliest_ns,latest_ns\nsure,0,0\nh,{}\n", span));
+  };
+  EXPECT_EQ(outcome_with("1002000,1002699"), "1/0/0");
+  EXPECT_EQ(outcome_with("1002000,1002700"), "0/1/0");
+  EXPECT_EQ(findings.unlisted, 1);
+  EXPECT_EQ(outcome_with("1500,1501"), "0/1/0");
+  EXPECT_EQ(outcome_with("110,190"), "1/0/0") << "the list that was saved before still holds";
 }
 
 TEST_F(Lists, AListThatNamesItsScopeServesOnlyThatOne) {

@@ -20,7 +20,7 @@ stays until it has one, while the site gives time.
 or a remote reader whose exchange before the freeze is minutes old. So does a host whose disproved site is removed. Deleting the page of a stopped
 agent clears that.
 
-**What stays.** A reboot forgets, as hosts keep nothing on disk. A server takes a beat of under 10 µs for drift. A route that moves by the same
+**What stays.** A server's reboot forgets, though [a host's no longer does](reboot-restores-disproved-floor.md). A server takes a beat of under 10 µs for drift. A route that moves by the same
 amount in opposite directions, just as one round trip beats the floor, is a freeze to every node. And a floor that no round trip beats
 [can't be disproved](../../exposures-that-stay.md).
 

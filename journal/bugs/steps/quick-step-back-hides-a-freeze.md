@@ -1,13 +1,20 @@
 # A quick step back hides a freeze from a running agent
 
-Seen once by a tester of the clocks, a model (K26). **Open: no node can tell.**
+Seen once by a tester of the clocks, a model (K26).
 
-A host is frozen for 50 ms. Its wall clock is set right, and then back by 80 ms, before its agent next runs. It reads 50 ms out of order until its next sync, as if the wall clock had never been set.
+A host is frozen for 50 ms. Its wall clock is set right, and then back by 80 ms, before its agent next runs. It read 50 ms out of order until its next sync, as if the wall clock had never been set.
 
-In a second run nothing freezes, and the wall clock steps back by 30 ms. All clocks read the same. The agent's `timerfd` wakes it in both, and counts no steps.
-On the machine's own clocks that wake-up comes at the first step, so the agent must also be stopped, or kept from a processor between the two.
+**Cause.** Daemons went by the sum of the steps, which is the same after one step back of 30 ms. We had thought that the kernel keeps no count. A reviewer, a model, found one in Linux's `fs/timerfd.c`:
+a timer with `TFD_TIMER_CANCEL_ON_SET` gains a tick at each step, and `/proc/self/fdinfo` shows those.
 
-The cautious branch drops the span at every step, in either direction. Every correction would then refuse reads for a round trip, and on a host that is cut off, for good.
-A server would lose its time likewise, so a step of every machine would end the era.
+**Rule: an agent or a server that has seen fewer steps than the kernel has counted drops its time** (`MissedSteps`), as it does after an absence. The count rises just after the clock changes, so the two are compared as running totals.
 
-Test, expected to fail: `quick_step_back_hides_a_freeze`.
+**Not chosen.** One timer for the life of the process. Once it has rung it also counts calls that step nothing, such as a new offset of TAI, and those may come on all machines at once. So it is replaced after 0.4 s of quiet.
+
+**Cost.** One `poll` for each look at the clocks. Two harmless steps between two looks cost a host its span until its next sync, and a server its time. On every machine at once, they would end the era.
+
+**What stays.** Reads and replies between the second step and the daemon's next look or two. Steps that cancel exactly while no daemon runs (`too_wide_host_reads_again`).
+
+**Tested only on software clocks,** which count their steps as we read the kernel to do, since no test may step the machine's clock. `WallStepAlarm.ReadsTheKernelsCount` reads a real timer's count, but sets that by an `ioctl`.
+
+Tests: `quick_step_back_hides_a_freeze` and `SoftwareNode.OnlyStepsBetweenTheSameTwoLooksAreMissed`.

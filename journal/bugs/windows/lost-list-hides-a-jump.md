@@ -22,8 +22,8 @@ But on a sound host it voided up to ten minutes of a saved list's clear time, an
 **Three gaps** were found in the fix by a new tester, a model. The file's name went by the hostname (`renamed_host_hides_a_jump`). An agent that had lost its span noted no absence (`agent_without_a_span_notes_no_jump`).
 A restarted one overwrote the last one's (`restarted_agent_erases_a_noted_jump`). Now the name goes by the machine's id and the page, and within a boot only a sync lowers the absence on disk.
 
-**What stays open.** The agent is dead, or the power goes before its write. In one run the clocks then jump 3 s ahead, a program stamps an event, and the host reboots. In the other nothing jumps, the host reboots,
-and the program stamps that event 3 s later. Disk, clocks, lists and ledger are the same. A host that doubted every such reboot would void the 17 minutes after its last sync, each time.
-The same holds for a machine that is resumed from an older image of its memory and disk (K133). Only a boot id in each of the application's records would end it.
+A jump that no agent noted before a reboot [has a rule of its own](reboot-hides-a-jump-that-no-agent-saw.md).
 
-Tests: `lost_list_hides_a_jump`, `reboot_hides_a_jump`, `lost_page_hides_a_jump` and `Reach*`. `reboot_hides_a_jump_that_no_agent_saw` is expected to fail.
+**What stays open.** A machine that is resumed from an older image of its memory and disk (K133).
+
+Tests: `lost_list_hides_a_jump`, `reboot_hides_a_jump`, `lost_page_hides_a_jump` and `Reach*`.

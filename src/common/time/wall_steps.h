@@ -27,10 +27,13 @@ inline constexpr Duration kWatchPeriod = 300ms;
 // A process that has not run for longer than this was stopped or paused.
 inline constexpr Duration kLongestAbsence = kWatchPeriod + 100ms;
 
+// In place of the time since the last look, if steps are known to have come together in it.
+inline constexpr Duration kStepsMissed = Duration::max();
+
 // The sum keeps no history. So if nobody was there to see the steps one by one, any change of it
 // may hide a step forward behind one back. `unseen` is the time since it was found as `before`.
 inline bool may_hide_a_step(Duration before, Duration sum, Duration unseen) {
-  return sum != before && unseen > kLongestAbsence;
+  return unseen == kStepsMissed || (sum != before && unseen > kLongestAbsence);
 }
 
 // Follows the sum, so that a step back can't hide a later one forward.

@@ -50,7 +50,7 @@ LocalTime ThreadClock::received(Duration stamp) const {
 }
 
 Clock::Clock(std::shared_ptr<ClockSource> source, const OscillatorGuard& guard)
-    : source_(std::move(source)), own_(source_), guard_(guard) {}
+    : source_(std::move(source)), own_(source_), guard_(guard), missed_steps_(*source_) {}
 
 Result<Clock> Clock::open(const ClockOptions& options, const std::optional<Baseline>& saved) {
   ClockSource opened = TRY(ClockSource::open(options));
@@ -67,8 +67,10 @@ Clock::Reading Clock::read() {
   // If the process paused between the two, steps from the pause would pass for ones that it saw.
   RawReading raw;
   Duration steps{};
+  uint64_t count = 0;
   do {
     steps = source.wall_steps();
+    count = missed_steps_.count(source);
     raw = source.read();
   } while (steps != source.wall_steps());
   // Every copy restored from one snapshot would otherwise draw the same id for its next oscillator.
@@ -76,7 +78,8 @@ Clock::Reading Clock::read() {
   if (restored) guard_ = OscillatorGuard(baseline(), random_u64() ^ raw.witness);
   const auto seen = guard_.observe(raw);
   own_.note(sample, seen.instant);
-  return {seen.instant, seen.parting, sample.wall + source.wall_error(), restored, steps};
+  const uint64_t missed = missed_steps_.observe(source, steps, count);
+  return {seen.instant, seen.parting, sample.wall + source.wall_error(), restored, steps, missed};
 }
 
 bool Clock::adopt_vmclock() {

@@ -11,6 +11,7 @@
 
 #include "common/base/result.h"
 #include "common/time/oscillator.h"
+#include "platform/clock/missed_steps.h"
 #include "platform/clock/options.h"
 #include "platform/clock/wall_history.h"
 
@@ -56,7 +57,8 @@ class Clock {
     // VMClock has announced a restore or a migration, so this process may have run on from here
     // before, and forgotten it.
     bool restored = false;
-    Duration wall_steps{};  // as in ThreadClock, at `instant`
+    Duration wall_steps{};      // as in ThreadClock, at `instant`
+    uint64_t missed_steps = 0;  // so far; see MissedSteps
 
     // Where a process takes up what the last one saved, before it hands over any parting.
     Instant on_saved_oscillator() const {
@@ -102,6 +104,7 @@ class Clock {
   std::shared_ptr<ClockSource> source_;
   ThreadClock own_;
   OscillatorGuard guard_;
+  MissedSteps missed_steps_;
 };
 
 }  // namespace sc

@@ -32,6 +32,9 @@ constexpr size_t offset_of(size_t index) {
   return sizeof(Header) + index * sizeof(Twin<SharedClock>);
 }
 
+// It lies in the padding after the Twin's generation, so that earlier releases can share the file.
+constexpr size_t offset_of_step_count(size_t index) { return offset_of(index) + sizeof(uint64_t); }
+
 // So that 60,000 readers in one process don't need a mapping each.
 class SharedFiles {
  public:
@@ -129,6 +132,8 @@ void SoftwareClocks::jump(size_t index, Hand hand, Duration by) {
   BentClock clock = state(index);
   clock.jump(hand, by);
   twin(index).store({clock});
+  if (hand == Hand::wall && by != 0ns)
+    ++*file_->at<std::atomic<uint64_t>>(offset_of_step_count(index));
 }
 
 void SoftwareClocks::reboot(size_t index) {
@@ -156,6 +161,7 @@ Result<SoftwareClock> SoftwareClock::open(const std::string& name, uint64_t mach
     return fail("{} has no software clock number {}", path, index);
   SoftwareClock clock;
   clock.twin_ = (*file)->at<const Twin<SharedClock>>(offset_of(index));
+  clock.wall_step_count_ = (*file)->at<const std::atomic<uint64_t>>(offset_of_step_count(index));
   clock.file_ = std::move(*file);
   return clock;
 }

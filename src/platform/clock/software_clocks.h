@@ -57,11 +57,13 @@ class SoftwareClock {
   BentClock state() const { return twin_->load().value.clock; }
   // It waits only for a change of rate that is under way.
   RawReading read(const Machine& machine) const;
+  uint64_t wall_step_count() const { return *wall_step_count_; }  // as in WallStepAlarm
   const Mapping& file() const { return *file_; }
 
  private:
   std::shared_ptr<const Mapping> file_;
   const Twin<SharedClock>* twin_ = nullptr;
+  const std::atomic<uint64_t>* wall_step_count_ = nullptr;
 };
 
 }  // namespace sc

@@ -31,6 +31,7 @@ class ClockSource {
   Duration machine_duration(Duration ticks) const;
   Duration wall_error() const;
   Duration wall_steps() const;  // as in Machine
+  uint64_t software_steps() const { return software_ ? software_->wall_step_count() : 0; }
 
   // Whether both read the same machine and the same files.
   bool same_as(const ClockSource& other) const;

@@ -6,10 +6,12 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <sstream>
 #include <system_error>
 #include <tuple>
 
 #include "common/base/check.h"
+#include "platform/os/files.h"
 #include "platform/os/no_cancel.h"
 
 namespace sc {
@@ -55,6 +57,17 @@ WallStepAlarm::WallStepAlarm() : fd_(timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC 
 void WallStepAlarm::clear() const {
   uint64_t count = 0;
   std::ignore = read(fd(), &count, sizeof count);
+}
+
+// `read` fails with ECANCELED, and gives no count.
+uint64_t WallStepAlarm::count() const {
+  if (!wait_readable(fd(), 0ns)) return 0;
+  std::istringstream info(read_file(fmt::format("/proc/self/fdinfo/{}", fd())).value_or(""));
+  uint64_t ticks = 0;
+  for (std::string word; info >> word;) {
+    if (word == "ticks:") info >> ticks;
+  }
+  return std::max<uint64_t>(ticks, 1);
 }
 
 }  // namespace sc

@@ -83,7 +83,8 @@ class AgentDriver {
   std::vector<Address> remembered_;  // the last agent's servers, in case the seeds are gone
   std::shared_ptr<const AgentSetup> setup_;
   Instant now_;
-  LocalTime steps_watched_;  // the last look at the wall clock's steps
+  LocalTime steps_watched_;    // the last look at the wall clock's steps
+  uint64_t missed_steps_ = 0;  // as of then
   Agent agent_;
   Published published_;
   std::optional<UtcOffset> published_utc_;

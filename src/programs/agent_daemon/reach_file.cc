@@ -31,6 +31,16 @@ std::optional<Span> Reach::into(const Span& first, uint64_t present_boot, LocalT
   return wrong.latest >= first.earliest ? std::optional{wrong} : std::nullopt;
 }
 
+// The last sync came before `first`, and a span widens at the full rate from 2 * kDelay after that.
+std::optional<Reboot> Reach::reboot_into(const Span& first) const {
+  const ClusterTime from = delayed(first, era.rates()).earliest - kReadMargin;
+  if (highest_read(Slot({}, era, estimate), kRenewal + era.readable_for()) < from)
+    return std::nullopt;
+  const int64_t length_ms = std::min<int64_t>((first.latest + 3 * kDelay - from) / 1ms, UINT32_MAX);
+  return Reboot{from, static_cast<uint32_t>(length_ms),
+                static_cast<uint16_t>(2 * era.oscillator_ppm + era.slew_ppm)};
+}
+
 bool Reach::stands_for(const Reach& later) const {
   return oscillator == later.oscillator && era == later.era && unseen == later.unseen &&
          abs(lead - later.lead) < era.refuse && (!later.window || window == later.window) &&
@@ -68,16 +78,19 @@ ReachFile::ReachFile(Path path, ClusterId cluster)
 void ReachFile::note(Scope scope, const Reach& reach) {
   auto& stored = stored_.scopes[scope];
   if (std::exchange(noted_[scope], true) && stored && stored->stands_for(reach)) return;
+  if (stored && stored->boot != reach.boot)
+    stored_.reboots[scope] = stored->reboot_into(reach.estimate.span);
   stored = reach;
   unsaved_ = !path_.empty();
 }
 
 Duration ReachFile::unseen(uint64_t boot) const {
-  Duration most{};
+  std::optional<Duration> least;
   for (const auto& reach : stored_.scopes.all) {
-    if (reach && reach->boot == boot) most = std::max(most, reach->unseen);
+    if (reach && reach->boot == boot)
+      least = std::min(least.value_or(reach->unseen), reach->unseen);
   }
-  return most;
+  return least.value_or(0ns);
 }
 
 void ReachFile::raise_unseen(uint64_t boot, Duration unseen) {
@@ -86,6 +99,16 @@ void ReachFile::raise_unseen(uint64_t boot, Duration unseen) {
     reach->unseen = unseen;
     unsaved_ = !path_.empty();
   }
+}
+
+ListedFloor ReachFile::disproved_before(uint64_t boot, SiteId home) const {
+  const Disproof& left = stored_.disproof;
+  return left.boot != boot && left.home == home ? left.floor : ListedFloor{};
+}
+
+void ReachFile::note_disproved(uint64_t boot, SiteId home, const ListedFloor& floor) {
+  const Disproof disproof = floor.site != 0 ? Disproof{boot, home, floor} : Disproof{};
+  if (std::exchange(stored_.disproof, disproof) != disproof) unsaved_ = !path_.empty();
 }
 
 void ReachFile::save(LocalTime now) {

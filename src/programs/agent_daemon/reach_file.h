@@ -4,6 +4,8 @@
 //
 // A stamp is placed in a list by its value. So one that had jumped forward may lie in the time of a
 // later list, which must then begin with a window that covers it.
+//
+// The file also takes a disproved floor over a reboot.
 
 #include <optional>
 
@@ -12,6 +14,8 @@
 #include "common/wire/keys.h"
 #include "platform/os/background.h"
 #include "platform/os/files.h"
+#include "protocol/agent/report.h"
+#include "protocol/client/trust.h"
 
 namespace sc {
 
@@ -31,6 +35,8 @@ struct Reach {
 
   // What wrong spans may touch, if that reaches a list which begins with `first`, at `now`.
   std::optional<Span> into(const Span& first, uint64_t present_boot, LocalTime now) const;
+  // For another boot, whose first span this is. Nothing if no read of this one can reach that far.
+  std::optional<Reboot> reboot_into(const Span& first) const;
   bool stands_for(const Reach& later) const;
 
   void fields(auto& visit) { visit(boot, oscillator, era, estimate, tested, window, unseen, lead); }
@@ -46,19 +52,33 @@ class ReachFile {
 
   const std::optional<Reach>& operator[](Scope scope) const { return stored_.scopes[scope]; }
   void note(Scope scope, const Reach& reach);
-  // The most of any scope in that boot. It also rises in those that have lost their spans.
+  // The least of any scope in that boot. It rises in all, but falls only in those that have a span.
   Duration unseen(uint64_t boot) const;
   void raise_unseen(uint64_t boot, Duration unseen);
+  const PerScope<std::optional<Reboot>>& reboots() const { return stored_.reboots; }
+  // Only an earlier boot's. Within one the page has it, and an operator deletes that to clear it.
+  ListedFloor disproved_before(uint64_t boot, SiteId home) const;
+  void note_disproved(uint64_t boot, SiteId home, const ListedFloor& floor);
   // Begins to write what is new, unless a write is under way or has just failed.
   void save(LocalTime now);
 
  private:
+  struct Disproof {
+    uint64_t boot = 0;
+    SiteId home = 0;
+    ListedFloor floor;
+
+    bool operator==(const Disproof&) const = default;
+    void fields(auto& visit) { visit(boot, home, floor); }
+  };
   struct Stored {
     uint8_t version = 1;
     ClusterId cluster = 0;
     PerScope<std::optional<Reach>> scopes;
+    PerScope<std::optional<Reboot>> reboots;
+    Disproof disproof;
 
-    void fields(auto& visit) { visit(version, cluster, scopes); }
+    void fields(auto& visit) { visit(version, cluster, scopes, reboots, disproof); }
     bool valid() const { return version == 1; }
   };
 

@@ -57,6 +57,12 @@ void print_record(const std::string& host, const HostState& state, const char* k
               {"from_ns", span.earliest.time_since_epoch().count()},
               {"to_ns", span.latest.time_since_epoch().count()}};
   if (state.own_scopes) record["scope"] = name_of(state.scope);
+  // On each record, so that no lost line takes it away.
+  if (const auto& reboot = state.report.reboots[state.own_scopes ? state.scope : Scope::cluster]) {
+    record["reboot_from_ns"] = reboot->from.time_since_epoch().count();
+    record["reboot_to_ns"] = reboot->to().time_since_epoch().count();
+    record["reboot_drift_ppm"] = reboot->drift_ppm;
+  }
   print_json(record);
 }
 

@@ -105,6 +105,18 @@ struct Untested {
   }
 };
 
+// No agent may have seen a jump forward before the host's last reboot. But a read of that boot has
+// a half-width of at least `drift_ppm` of the way from `to()` to its lower edge.
+struct Reboot {
+  ClusterTime from;  // this boot's first span
+  uint32_t length_ms = 0;
+  uint16_t drift_ppm = 0;
+
+  ClusterTime to() const { return from + length_ms * 1ms; }
+  bool operator==(const Reboot&) const = default;
+  void fields(auto& visit) { visit(from, length_ms, drift_ppm); }
+};
+
 // All since the agent started.
 struct AgentCounts {
   uint64_t requests = 0;
@@ -154,11 +166,13 @@ struct AgentReport {
   OscillatorRate oscillator;
   // Syncs have tested the reads up to this, apart from `untested`. Not noted before release 0.6.0.
   std::optional<LocalTime> tested;
+  PerScope<std::optional<Reboot>> reboots;  // its daemon fills these in
 
   Duration expected_in(Scope scope) const { return expected.value_or(kPromisedInEachScope)[scope]; }
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
-          sources, version, keys, later(untested, doubt.opposite, expected, oscillator, tested));
+          sources, version, keys,
+          later(untested, doubt.opposite, expected, oscillator, tested, reboots));
   }
 };
 

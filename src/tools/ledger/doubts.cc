@@ -60,6 +60,24 @@ void Doubts::add_clear(std::string_view host, std::optional<Scope> scope, Edges 
   join((scope ? known.own[*scope] : known.shared).clear, time);
 }
 
+void Doubts::add_reboot(std::string_view host, std::optional<Scope> scope, const Reboot& reboot) {
+  Host& known = hosts_[std::string(host)];
+  auto& reboots = (scope ? known.own[*scope] : known.shared).reboots;
+  if (std::ranges::count(reboots, reboot) == 0) reboots.push_back(reboot);
+}
+
+bool Doubts::Reboot::may_follow(Edges span, int64_t apart) const {
+  const Edges reach = padded(span, apart);
+  const __int128_t age = __int128_t{reach.earliest} - time.latest;
+  const __int128_t width = __int128_t{span.latest} - span.earliest;
+  return reach.latest >= time.earliest && width * (1'000'000 / 2) >= age * drift_ppm;
+}
+
+bool Doubts::List::may_precede_reboot(Edges span, int64_t apart) const {
+  return std::ranges::any_of(reboots,
+                             [&](const Reboot& reboot) { return reboot.may_follow(span, apart); });
+}
+
 void Doubts::List::close() {
   listed = windows;
   for (const auto& [latest, earliest] : clear) join(listed, {earliest, latest});
@@ -141,6 +159,9 @@ std::optional<Stamp> Doubts::listed_spans(const Host& known, bool commit_stamp, 
       if (lost && kept.origin == Origin{}) return std::nullopt;
       continue;
     }
+    if (!all_listed && (list.may_precede_reboot(read, 0) ||
+                        known.shared.may_precede_reboot(read, furthest_apart(listed_in))))
+      continue;
     kept.origin[scope] = stamp.origin[scope];
     kept.spans[scope] = span;
     if (const auto touched = hull(all_listed ? known.named_windows[scope] : list.windows, read)) {

@@ -12,6 +12,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "tools/ledger/stamp.h"
 
@@ -19,9 +20,22 @@ namespace sc::ledger {
 
 class Doubts {
  public:
+  // A host's clocks may jump forward unseen before it reboots, and its stamps then lie in the time
+  // of its next list. But such a jump widens a span as time does.
+  struct Reboot {
+    Edges time;  // from the start of that list, until the old spans had all begun to widen
+    int64_t drift_ppm = 0;
+
+    // Whether it is wide enough to be such a stamp. Its scope's time may be `apart` from this
+    // one's.
+    bool may_follow(Edges span, int64_t apart) const;
+    bool operator==(const Reboot&) const = default;
+  };
+
   // In the time of that scope. With none, the scopes keep within a span of each other.
   void add_window(std::string_view host, std::optional<Scope> scope, Edges window);
   void add_clear(std::string_view host, std::optional<Scope> scope, Edges time);
+  void add_reboot(std::string_view host, std::optional<Scope> scope, const Reboot& reboot);
   // After the last of those. Until then, no stamp is in doubt.
   void close();
   bool in_use() const { return closed_; }
@@ -54,8 +68,10 @@ class Doubts {
     Ranges windows;
     Ranges clear;
     Ranges listed;  // the clear times, and the windows that adjoin them
+    std::vector<Reboot> reboots;
 
     void close();
+    bool may_precede_reboot(Edges span, int64_t apart) const;
   };
   struct Host {
     List shared;  // the records that name no scope

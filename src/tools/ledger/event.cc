@@ -246,7 +246,16 @@ Result<> EventBuilder::check_timescale_is_plain() const {
   return {};
 }
 
+Result<> EventBuilder::take_reboot() {
+  for (const Field field : {kRebootFrom, kRebootTo, kRebootDrift})
+    if (!has(field)) return lacks(field);
+  event_.reboot = {{integers_[kRebootFrom], integers_[kRebootTo]}, integers_[kRebootDrift]};
+  return {};
+}
+
 Result<const Event*> EventBuilder::finish() {
+  event_.reboot.reset();
+  if (has(kRebootFrom) || has(kRebootTo) || has(kRebootDrift)) TRY(take_reboot());
   event_.id = has(kId) ? texts_[kId] : "";
   event_.host = has(kHost) ? texts_[kHost] : "";
   event_.names_timescale = has(kTimescale);

@@ -30,13 +30,16 @@ enum Field : uint8_t {
   kSiteLatest,
   kSiteTimescale,
   kStamp,
+  kRebootFrom,  // these three are of a host's list
+  kRebootTo,
+  kRebootDrift,
   kOther
 };
 
 constexpr bool holds_integer(Field field) {
   return field == kEarliest || field == kLatest || field == kSeq || field == kRegionEarliest ||
          field == kRegionLatest || field == kSiteEarliest || field == kSiteLatest ||
-         field == kStamp;
+         (field >= kStamp && field != kOther);
 }
 
 // What the ledger calls each field. A field with an empty name is not read, and several fields may
@@ -103,6 +106,7 @@ struct Event {
   bool is_zero = false;   // its only span is, or its commit stamp
   bool is_dated = false;  // its time may be a real cluster's
   std::vector<std::string_view> after;
+  std::optional<Doubts::Reboot> reboot;
 };
 
 // Gathers one record's fields into an Event.
@@ -144,6 +148,7 @@ class EventBuilder {
   Result<> set_commit_stamp(std::string_view text);
   Result<> check_timescale_is_plain() const;
   Result<> take_edges_from_stamp();
+  Result<> take_reboot();
   Result<> add_span(Scope scope, SpanFields fields, OriginNames& timescales);
   Result<> add_narrower_span(Scope scope, SpanFields fields, OriginNames& timescales);
 

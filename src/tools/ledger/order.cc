@@ -295,11 +295,16 @@ Result<Doubts> read_doubts(const Options& options) {
     return fail("standard input is needed twice, but can be read only once");
   Doubts doubts;
   if (options.doubtful_paths.empty()) return doubts;
-  Input input(options.doubtful_paths, {"kind", "host", "from_ns", "to_ns", "", "scope"});
+  FieldNames names{"kind", "host", "from_ns", "to_ns", "", "scope"};
+  names[kRebootFrom] = "reboot_from_ns";
+  names[kRebootTo] = "reboot_to_ns";
+  names[kRebootDrift] = "reboot_drift_ppm";
+  Input input(options.doubtful_paths, names);
   const auto read = input.scan(1, [&](unsigned /*worker*/, const Event& record) -> Result<> {
     const std::string_view kind = record.id;
     if (record.host.empty()) return fail("this window has no host");
     const std::optional<Scope> scope = TRY(scope_of_list(record.after));
+    if (record.reboot) doubts.add_reboot(record.host, scope, *record.reboot);
     if (kind == "clear")
       doubts.add_clear(record.host, scope, record.stamp.spans.cluster());
     else if (kind == "doubtful" || kind.empty())

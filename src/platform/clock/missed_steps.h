@@ -1,0 +1,41 @@
+#pragma once
+
+// Finds steps of the wall clock that came together between two looks at their sum, which may then
+// hide a step forward behind one back. The kernel counts each step, just after it has made it.
+
+#include <memory>
+
+#include "common/time/units.h"
+#include "platform/os/fd.h"
+
+namespace sc {
+
+class ClockSource;
+
+class MissedSteps {
+ public:
+  explicit MissedSteps(const ClockSource& source);
+
+  uint64_t count(const ClockSource& source) const { return tally_.counted(source); }
+  // For each look, with a `count` that was taken between two readings of that sum. The result rises
+  // whenever steps were missed, at that look or a later one.
+  uint64_t observe(const ClockSource& source, Duration sum, uint64_t count);
+
+ private:
+  // Steps since it began.
+  struct Tally {
+    explicit Tally(const ClockSource& source);
+    uint64_t counted(const ClockSource& source) const;
+
+    std::shared_ptr<const WallStepAlarm> alarm;  // none on a software clock
+    uint64_t software_base = 0;
+    uint64_t known = 0;  // those that were seen, or found to have been missed
+  };
+
+  Duration sum_;  // read before the tally begins, so that a step in between is not taken for missed
+  Tally tally_;
+  Duration changed_{};  // when `known` last did, by the machine's counter
+  uint64_t missed_ = 0;
+};
+
+}  // namespace sc

@@ -1,0 +1,34 @@
+"""Right: a host whose round trip has disproved a floor drops it until it is lowered, so its reads
+stay in order from then on (B1, C15).
+Trigger: a host is 20 ms each way from the servers, behind a floor of 19 ms. The way back falls to
+10 ms, and then the way there rises to 30, so no round trip beats the floor any more. The host
+reboots, twice. In the control only its agent restarts."""
+
+import sys
+
+from net import MS, Net, until, verdict
+
+FLOOR = ["--floor", "a,b,19"]
+with Net([3, 0], hosts=[1, 1], rtt_ms=40, flags=FLOOR, remote=False, burst=0, drift=0) as net:
+    net.up()
+    net.finish()
+    near, far = net.hosts
+    until(lambda: net.width(far) < 5, 10, "the floor is not in use")
+    lead = 0
+    net.link(net.core, [far], 0, 10000, both=False)
+    until(lambda: 10 < net.width(far) < 50, 10, "the floor was not disproved")
+    net.link([far], net.core, 0, 30000, both=False)
+    for _ in range(2):
+        # This waits for three syncs, as an orderly shutdown does to save the list.
+        net.cli("doubtful", "--host", far, "--page", net.M / f"{far}.page", t=30)
+        if "control" in sys.argv:
+            net.kill(far)
+        else:
+            net.off(far)
+            (net.M / f"{far}.page").unlink()
+            net.handles.clear()
+        net.start(far)
+        earlier = until(lambda: net.now(far), 10, "no span")
+        lead = max(lead, earlier[0] - until(lambda: net.now(near), 10, "no span")[1])
+    width = net.width(far)
+    verdict(lead > 0 or width < 10, f"half-width {width} ms, and {lead / MS:.1f} ms out of order")
