@@ -9,6 +9,7 @@ import sys
 from net import MS, Net, until, verdict
 
 FLOOR = ["--floor", "a,b,19"]
+SAVED = (19 * MS).to_bytes(8, "little")
 with Net([3, 0], hosts=[1, 1], rtt_ms=40, flags=FLOOR, remote=False, burst=0, drift=0) as net:
     net.up()
     net.finish()
@@ -17,10 +18,10 @@ with Net([3, 0], hosts=[1, 1], rtt_ms=40, flags=FLOOR, remote=False, burst=0, dr
     lead = 0
     net.link(net.core, [far], 0, 10000, both=False)
     until(lambda: 10 < net.width(far) < 50, 10, "the floor was not disproved")
+    # A slow disk must not lose the write. An agent that never makes it is wrong, and goes on.
+    until(lambda: any(SAVED in file.read_bytes() for file in net.D.glob("c/**/*.reach")), 30)
     net.link([far], net.core, 0, 30000, both=False)
     for _ in range(2):
-        # This waits for three syncs, as an orderly shutdown does to save the list.
-        net.cli("doubtful", "--host", far, "--page", net.M / f"{far}.page", t=30)
         if "control" in sys.argv:
             net.kill(far)
         else:
