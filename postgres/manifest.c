@@ -141,6 +141,9 @@ static const char* difference_in(Entry* ledger, Snapshot snapshot) {
   if (!is_table(ledger->table)) return NULL;
   const char* name = get_rel_name(ledger->table);
   if (ledger->value < 0) return psprintf("The dump left out all or part of \"%s\".", name);
+  /* A subscriber may keep the rows in a plain table, and its takeover's gap covers the past. */
+  if (!is_in_ledger(ledger->table) && !may_lack_published_commits())
+    return psprintf("\"%s\" lacks a ledger's triggers.", name);
   List* columns = NIL;
   for (int i = 0; i < Min(ledger->columns->dim1, list_length(ledger->names) - kDetails); ++i) {
     char* column = get_attname(ledger->table, ledger->columns->values[i], true);

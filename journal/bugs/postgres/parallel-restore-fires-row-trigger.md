@@ -15,4 +15,4 @@ notes each such trigger that is made on an empty table, and refuses such a dump'
 
 **Left.** A dump of version 4 has no checksum for a trigger that only the new database has. In an older dump, it goes unnoticed if a trigger drops all of a table's rows, or is made halfway through those of a dump with `--inserts`. None of these was played.
 
-**Tests.** The case `parallel_restore_fires_row_trigger`, and `test_a_trigger_on_restored_rows_costs_the_past_unless_a_checksum_clears_it`.
+**Tests.** The cases `parallel_restore_fires_row_trigger` and `data_after_schema_fires_row_trigger`, and `test_a_trigger_on_restored_rows_costs_the_past_unless_a_checksum_clears_it`.
