@@ -10,7 +10,7 @@
 namespace sc {
 namespace {
 
-// Server 1 is under test. Servers 1 to 3 are in site a, and 4 to 6 in b. Packets take no time.
+// Server 1 is under test. Servers 1 to 3 are in site a, and 4 to 6 in b. Packets take `queued`.
 class AfterAStep : public testing::Test {
  protected:
   static constexpr Era kEra{1, 100, 150, 250ms};
@@ -61,7 +61,7 @@ class AfterAStep : public testing::Test {
       for (const std::string& name : peers) {
         const auto letter = std::ranges::find(polls.letters, id_of(name), &Mail::Letter::to);
         if (letter == polls.letters.end()) continue;
-        const LocalTime theirs = now + lost - behind[name];
+        const LocalTime theirs = now + queued + lost - behind[name];
         const Span span = around(behind[name]);
         PollReply reply{std::get<Poll>(letter->message).nonce, letter->to, theirs, theirs, kEra};
         reply.in_doubt = in_doubt;
@@ -71,7 +71,7 @@ class AfterAStep : public testing::Test {
           reply.answers = {{Scope::cluster, kClusterScope, {span.latest, span.earliest}}};
         if (!in_doubt && peers_give_site)
           reply.answers.push_back({Scope::site, id_of("a"), {span.latest, span.earliest}});
-        keeper.on_message(letter->to, reply, now, mail);
+        keeper.on_message(letter->to, reply, now + 2 * queued, mail);
       }
     } while (now < end);
   }
@@ -101,6 +101,7 @@ class AfterAStep : public testing::Test {
   Duration steps{};
   Duration lost{};                         // by this server's counter
   std::map<std::string, Duration> behind;  // what each peer's has lost
+  Duration queued{};
   uint64_t hosts_machine = kHostsMachine;
   bool peers_give_site = false;  // its time, besides the cluster's
   HostNews peers_hosts;
@@ -388,6 +389,34 @@ TEST_F(AfterAStep, ServersShowALossOfFarLessThanTheStep) {
   lost += kStep / 10;
   step(false);
   run(400ms, {"4", "5"}, /*in_doubt=*/true);
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, LateWitnessesBoundTheLossAndOnlyThatIsCovered) {
+  queued = 5ms;
+  lost += 4ms;  // which replies that are so late can't show
+  step(false);
+  run_beside_a_stepped_site(400ms);
+  EXPECT_FALSE(cleared());
+  EXPECT_GT(given().value().latest, around().center());
+  EXPECT_LT(given().value().half_width(), 6ms);
+}
+
+TEST_F(AfterAStep, OneLateWitnessWithAWrongCounterBoundsNothing) {
+  queued = 25ms;
+  lost += 20ms;
+  behind["4"] = 40ms;
+  step(false);
+  run_beside_a_stepped_site(400ms);
+  EXPECT_GT(given().value().latest, around().center());
+}
+
+TEST_F(AfterAStep, NorDoLateWitnessesIfNoHostStepped) {
+  queued = 5ms;
+  hear_host(WallClock::steady);
+  step(true);
+  behind["4"] = behind["5"] = kStep;
+  run_beside_a_stepped_site(400ms);
   EXPECT_TRUE(covered());
 }
 
