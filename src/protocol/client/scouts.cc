@@ -60,7 +60,8 @@ void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
 }
 
 void Scouts::search(size_t most, LocalTime now, Random& random, std::vector<Inquiry>& out) {
-  ask(most, [](const Contact&) { return true; }, now, random, out);
+  ask(
+      most, [](const Contact&) { return true; }, now, random, out);
 }
 
 void Scouts::review(std::span<const Source> in_use, Duration width, size_t most, LocalTime now,
@@ -86,10 +87,6 @@ void Scouts::seek_region(std::span<const Source> in_use, LocalTime now, Random& 
 
 void Scouts::forget_regions() {
   for (Contact& contact : contacts_) contact.may_be_in_region = true;
-}
-
-void Scouts::forget_offers() {
-  for (Contact& contact : contacts_) contact = {contact.address};
 }
 
 bool Scouts::awaits_replies() const { return std::ranges::any_of(contacts_, &Contact::awaited); }

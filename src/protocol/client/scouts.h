@@ -49,8 +49,6 @@ class Scouts {
   void seek_region(std::span<const Source> in_use, LocalTime now, Random& random,
                    std::vector<Inquiry>& out);
   void forget_regions();
-  // Each is asked afresh, and at once.
-  void forget_offers();
   // Those whose offer is unknown or in doubt are asked afresh, and at once.
   void retry_silent();
   // Whether a site other than that of the servers `in_use` may yet offer better.
