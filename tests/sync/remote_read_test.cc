@@ -263,6 +263,17 @@ TEST_F(Remote, AChangeThatServersMakeBeforeTheyHaveTimeAgainMakesThemNoStrays) {
   EXPECT_TRUE(read());
 }
 
+TEST_F(Remote, NorDoesOneThatTheyHadHeldUnsavedAndMakeAgain) {
+  changes = {5, 4, 7};
+  EXPECT_TRUE(read());
+  timeless = {0, 1, 2, 3};
+  changes = {5, 5, 900};
+  alter = [](Service& service) { service.forks = {{{{900, 4}}}}; };
+  EXPECT_FALSE(read());
+  timeless.clear();
+  EXPECT_TRUE(read());
+}
+
 TEST_F(Remote, AStraySeedDoesNotCaptureANewHandle) {
   make_a_stray();
   for (int n = 0; n < 20; ++n) {

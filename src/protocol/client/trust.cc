@@ -103,6 +103,10 @@ Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
   stray_voted_ = false;
   if (reply.in_touch()) vouched_ = true;
   revision_ += reply.changes.saved > memory_.saved_changes ? 1 : 0;
+  // A change that was held unsaved may have been lost, and made again under the same number.
+  if (reply.offer != Offer::time && reply.changes.saved > memory_.saved_changes &&
+      reply.changes.epoch > memory_.heard.epoch)
+    memory_.era_changes = std::min(memory_.era_changes, memory_.saved_changes);
   memory_.saved_changes = std::max(memory_.saved_changes, reply.changes.saved);
   memory_.heard.add({reply.changes.saved, reply.offer == Offer::time ? reply.changes.epoch : 0});
   memory_.own_scopes |= reply.own_scopes;
