@@ -34,7 +34,7 @@ have surely gone back and the era must lead them anyway, so it begins at the dat
 
 ## What stays open
 
-In each row, every node holds and receives the same in both runs. K8 and K24 remain only where [hosts have no file](bugs/eras/hosts-date-the-era-that-a-backup-missed.md).
+In each row, every node holds and receives the same in both runs. K23 [is narrower](bugs/eras/every-wall-clock-slow-after-a-restore.md) than its row says. K8 and K24 remain only where [hosts have no file](bugs/eras/hosts-date-the-era-that-a-backup-missed.md).
 
 | | the era must begin when | and so it does when | the cautious branch |
 | --- | --- | --- | --- |

@@ -179,6 +179,16 @@ TEST(OtherClocks, TwoHostsDateAnEraThatTheServersMissed) {
   EXPECT_EQ(sample.clocks(8).missed, ClusterTime{});
 }
 
+TEST(OtherClocks, TwoHostsShowAFrameThatNoClockMoves) {
+  ClockSample sample;
+  sample.hear_host(Address::v4(1, 1), 1, kFirstDate, {7, 0s, at(9h)});
+  EXPECT_EQ(sample.clocks(7).stored, ClusterTime{});
+  sample.hear_host(Address::v4(2, 1), 2, kFirstDate, {7, 0s, at(1h)});
+  sample.run_on(1min);
+  EXPECT_EQ(sample.clocks(7).stored, at(1h));
+  EXPECT_EQ(sample.clocks(8).stored, ClusterTime{});
+}
+
 TEST(OtherClocks, TheFurthestAtAnAddressSpeaksUntilItFallsSilent) {
   ClockSample sample;
   sample.hear_host(Address::v4(1, 1), 1, kFirstDate + 1h);

@@ -81,6 +81,12 @@ void disks_from_init(Scene& scene) {
 Twist host_shows(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.hosts.basis = kCut + after_cut; };
 }
+Twist hosts_stored(Duration after_cut) {
+  return [=](Scene& scene) { scene.stall.clocks.stored = kCut + after_cut; };
+}
+Twist missed_era_at(Duration after_cut) {
+  return [=](Scene& scene) { scene.stall.clocks.missed = kCut + after_cut; };
+}
 Twist anchor_shows(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.basis = kCut + after_cut; };
 }
@@ -214,6 +220,20 @@ TEST(Decide, FollowsTheTable) {
      waits(59s - 750ms + gain(1h + 5s))},
     {"and leaves no lead either", 1h, 70s,
      {other_date_leads_by(1min), vouched(Word::hosts_gone_walls_right, 65s)}, begins_at(1h + 70s)},
+    {"hosts' files add nothing to the last disks", 0s, kBound + 1s, {hosts_stored(50s)},
+     begins_at(kBound + 1s)},
+    {"they bound the reads that a backup missed", 1h, 0s, {hosts_stored(1h + 2s)}, waits(kBound - 18s)},
+    {"which a word skips if the date fits them", 1h, 5s, {hosts_stored(1h), no_host}, begins_at(1h + 5s)},
+    {"but not if it has gone back", 1h, 5s, {hosts_stored(2h), trust}, waits(kWait + 45s)},
+    {"the era then begins above them", 1h, kWait + 1min, {hosts_stored(2h)}, begins_at(2h + kBound - 20s)},
+    {"a missed era that surely led the date", 1h, 5s, {hosts_stored(90min), missed_era_at(91min), no_host},
+     begins_at(91min)},
+    {"by no more than could be read", 1h, 5s, {hosts_stored(90min), missed_era_at(24h), no_host},
+     begins_at(90min + kBound - 20s)},
+    {"one that may have is waited for", 1h, 5s, {hosts_stored(1h), missed_era_at(1h + 35s), no_host},
+     waits(29s + gain(1h + 5s))},
+    {"unless no era can lead so far", 1h, 5s, {hosts_stored(1h), missed_era_at(24h), no_host},
+     begins_at(1h + 5s)},
     {"most servers outvote a frame's lead", 1h, 5s, {frame_alone_leads_by_a_day, no_host},
      begins_at(1h + 5s)},
   };
@@ -244,7 +264,9 @@ TEST(Decide, NamesTheWeakestWordThatHelps) {
   EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.drifted = true; }}),
               HasSubstr("`spanclock recover --down-for DURATION`"));
   EXPECT_THAT(remedy(10s, {walls_in_1970}), AllOf(alone, HasSubstr("still waits")));
-  EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.silent = {"s7", "s8"}; }}),
+  EXPECT_THAT(remedy(1h, {[](Scene& scene) {
+                       scene.stall.silent = {"s7", "s8"};
+                     }}),
               HasSubstr("--no-host-survived --down s7,s8`"));
 }
 

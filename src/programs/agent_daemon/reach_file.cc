@@ -7,7 +7,6 @@
 #include "platform/os/log.h"
 #include "platform/page/page.h"
 #include "programs/agent_daemon/doubt_book.h"
-#include "protocol/cluster/last_era.h"
 
 namespace sc {
 namespace {
@@ -43,14 +42,15 @@ std::optional<Reboot> Reach::reboot_into(const Span& first) const {
 
 bool Reach::stands_for(const Reach& later) const {
   return oscillator == later.oscillator && era == later.era && unseen == later.unseen &&
-         abs(lead - later.lead) < era.refuse && (!later.window || window == later.window) &&
+         last_era().stands_for(later.last_era(), era.refuse) &&
+         (!later.window || window == later.window) &&
          later.estimate.as_of - estimate.as_of < kRenewal;
 }
 
 bool Reach::valid() const {
   const auto sane = [](ClusterTime time) { return reasonable(Span{time, time}); };
-  return LastEra{era.id, lead}.valid() && era.valid() && reasonable(estimate.span) &&
-         sane(tested) && estimate.as_of >= LocalTime{-kLargestTicks} &&
+  return last_era().valid() && era.valid() && reasonable(estimate.span) && sane(tested) &&
+         estimate.as_of >= LocalTime{-kLargestTicks} &&
          estimate.as_of <= LocalTime{kLargestTicks} && unseen >= 0ns && unseen <= kLongestElapsed &&
          (!window || (sane(window->earliest) && sane(window->latest)));
 }

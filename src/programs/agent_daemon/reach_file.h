@@ -16,6 +16,7 @@
 #include "platform/os/files.h"
 #include "protocol/agent/report.h"
 #include "protocol/client/trust.h"
+#include "protocol/cluster/last_era.h"
 
 namespace sc {
 
@@ -37,6 +38,7 @@ struct Reach {
   std::optional<Span> into(const Span& first, uint64_t present_boot, LocalTime now) const;
   // For another boot, whose first span this is. Nothing if no read of this one can reach that far.
   std::optional<Reboot> reboot_into(const Span& first) const;
+  LastEra last_era() const { return {era.id, lead, estimate.basis}; }
   bool stands_for(const Reach& later) const;
 
   void fields(auto& visit) { visit(boot, oscillator, era, estimate, tested, window, unseen, lead); }

@@ -93,6 +93,13 @@ OtherClocks ClockSample::clocks(uint64_t known_era) const {
   }
   std::ranges::sort(times, std::greater{});
   if (times.size() >= 2) clocks.missed = ClusterTime{times[times.size() / 2]};
+  std::vector<ClusterTime> bases;
+  for (const Reading& host : hosts_) {
+    if (host.last.id >= known_era && is_a_date(host.last.basis.time_since_epoch()))
+      bases.push_back(host.last.basis);
+  }
+  std::ranges::sort(bases, std::greater{});
+  if (bases.size() >= 2) clocks.stored = bases[1];
   return clocks;
 }
 

@@ -21,6 +21,8 @@ struct OtherClocks {
   ClusterTime agreed;  // what most of the hosts have reached, and at least kEnoughHosts
   // The time of an era that the servers have missed, by most hosts that had it, and at least two.
   ClusterTime missed;
+  // The horizon of the newest frame of the cluster that two hosts have stored. No clock moves it.
+  ClusterTime stored;
 
   bool operator==(const OtherClocks&) const = default;
 };

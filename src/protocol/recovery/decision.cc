@@ -54,10 +54,11 @@ class Outlook {
     lead_ = unknown_lead(era_, settings, floor);
     newest_ = std::max({floor.horizon, stall.basis, stall.hosts.basis});
     date_ = std::max(stall.wall, stall.carried.value_or(stall.wall) - carried_excess(era_));
-    // Hosts whose clocks have become fast since must give no lead. That is waited for instead.
-    date_ = std::max(date_, stall.clocks.missed - std::max(stall.clocks.usual - stall.wall, 0ns));
+    beyond_stored_ = beyond_reads(era_, stall.clocks.stored + LastEra::kRenewal);
+    date_missed_era(stall.clocks);
     const ClusterTime steered = std::max(floor.saved_horizon, newest_);
     if (steered != ClusterTime{}) bound_ = beyond_reads(era_, steered);
+    if (stall.of_cluster && stall.clocks.stored > steered) cover_missed_frames(stall.clocks);
     if (floor.horizon != ClusterTime{}) gain_ = gain_over(date_ - floor.horizon, era_);
     if (stall.other_date) doubt_ = std::max(*stall.other_date - carried_excess(era_) - date_, 0ns);
     heed(stall.clocks, std::max(stall.lead.value_or(floor.lead.value_or(0ns)), 0ns));
@@ -70,14 +71,16 @@ class Outlook {
   // bound. A wall clock that is behind never does, so the counters end it as well.
   Duration left_unattended() const {
     const Duration left = wait_after(era_, hold_) + lead_ - unsteered();
-    return std::max(left + gain_ + doubt_ + behind_, std::min(bound_ - date_, left + ahead_));
+    return std::max({with_missed_lead(left + gain_ + doubt_ + behind_),
+                     std::min(bound_ - date_, left + ahead_),
+                     frames_missed_ ? beyond_stored_ - std::max(date_, bound_) : 0ns});
   }
 
   // `vouched` after the word that no host survived. That says nothing of the servers' wall clocks,
   // so it counts only beside another.
   Duration left_on_word(Duration vouched) const {
     if (!borne_out()) return Duration::max();
-    return std::max(left_on_trust(vouched) + lead_ + behind_, bound_ - date_);
+    return with_missed_lead(std::max(left_on_trust(vouched) + lead_ + behind_, bound_ - date_));
   }
   Duration left_on_trust(Duration vouched) const {
     return left_without_backups(vouched) + gain_ + doubt_;
@@ -94,20 +97,51 @@ class Outlook {
   // Whether the wall clocks can have measured the outage.
   bool can_trust_walls() const {
     const bool era_missed = stall_->era.id == 0 || stall_->hosts.era > stall_->era.id;
-    if (!stall_->most_carry || (era_missed && lead_ > 0ns)) return false;
-    // When the count began, the date must have been past every frame. A horizon lies ahead of the
-    // time by its holds and its width, and the date behind it by the excess.
-    const ClusterTime began = date_ - stall_->waited / 51 * 50;
-    return began + 2 * (hold_ + carried_excess(era_)) >= newest_;
+    return stall_->most_carry && !(era_missed && lead_ > 0ns) && date_was_past(newest_);
   }
 
  private:
+  // When the count began, a true date was past every frame. A horizon lies ahead of the time by its
+  // holds and its width, and the date behind it by the excess.
+  bool date_was_past(ClusterTime horizon) const {
+    const ClusterTime began = date_ - stall_->waited / 51 * 50;
+    return began + 2 * (hold_ + carried_excess(era_)) >= horizon;
+  }
+
+  // A missed era seems to have led the date if the hosts' clocks were slow then, or are fast now.
+  // So the next leads only if the hosts have had frames beyond the date. Otherwise that is waited
+  // for.
+  void date_missed_era(const OtherClocks& others) {
+    const ClusterTime missed = others.missed - std::max(others.usual - stall_->wall, 0ns);
+    if (missed <= date_) return;
+    if (!date_was_past(others.stored)) {
+      date_ = std::max(date_, std::min(missed, beyond_stored_));
+    } else if (missed - date_ <= kFurthestWallLead) {
+      missed_lead_ = missed - date_;
+    }
+  }
+  Duration with_missed_lead(Duration left) const {
+    return std::max(left, std::min(left + missed_lead_, beyond_stored_ - date_));
+  }
+
+  // The disks are old copies, so the hosts' files give the bound. If the date fits them once its
+  // lag is waited out, it only has to pass that bound, and an operator's word vouches that it
+  // needn't.
+  void cover_missed_frames(const OtherClocks& others) {
+    frames_missed_ = true;
+    newest_ = others.stored;
+    if (date_was_past(newest_ - std::max(others.usual - stall_->wall, 0ns))) return;
+    bound_ = beyond_stored_;
+    ahead_ = std::max(ahead_, LastEra::kRenewal);
+  }
+
   // An operator may know of more than the servers have counted. That stands as far as most servers'
-  // clocks bear it out, unless the era can go on, or someone can still read.
+  // clocks bear it out, unless the era can go on, or someone can still read. A server that holds a
+  // span has not rebooted, and may have steered within the word.
   Duration unsteered() const {
     const Watch& hosts = stall_->hosts;
-    if (!stall_->frames_lost || stall_->drifted || !hosts.listened || hosts.keeps_time ||
-        !hosts.readers.empty())
+    if (!stall_->frames_lost || stall_->drifted || stall_->basis != ClusterTime{} ||
+        !hosts.listened || hosts.keeps_time || !hosts.readers.empty())
       return stall_->waited;
     return std::max(stall_->waited,
                     std::min(stall_->down_for, date_ - stall_->wall_excess - newest_));
@@ -135,8 +169,11 @@ class Outlook {
   Era era_;
   Duration hold_{};
   Duration ahead_{};
-  // How far the date may be below the last read, for each of four reasons.
+  bool frames_missed_ = false;
+  ClusterTime beyond_stored_;  // above all reads, by the hosts' files
+  // How far the date may be below the last read, for each of five reasons.
   Duration lead_{};
+  Duration missed_lead_{};
   Duration gain_{};
   Duration doubt_{};
   Duration behind_{};
