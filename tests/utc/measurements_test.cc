@@ -619,6 +619,13 @@ TEST(Measurements, ABetterWitnessOrAnNtpSourceNarrowsThemAgain) {
   }
 }
 
+TEST(Measurements, SoDoesARateThatIsDeclaredLater) {
+  const auto declared_late = [](Duration raw, Tracking& tracking) {
+    if (raw > 30min + 300s) tracking.pulse_rate = 1;
+  };
+  expect_truth_within(after({.change = declared_late}), 1ms);
+}
+
 // Its error crept by 0.5 ms before the stop, so its samples agree on a rate that is 5 ppm off.
 TEST(Measurements, AJitteryReceiverIsFollowedAgainAfterAStop) {
   const auto creeps = [](Duration raw, Tracking& tracking) {

@@ -18,6 +18,7 @@ Pulses slip only by whole periods, so less than half of one counts as none. The 
 
 **Cost.** With no `pulse_rate`, a receiver whose chronyd started before the server is as wide as the NTP source or the cluster's UTC that bore it out. Each restart of the server adds the error
 of the samples on both sides of it, once that passes 1 ms. The receiver of `stopped_server_keeps_noisy_receiver_wide` ended at ±3.3 ms.
+The tester of this fix, a model, noted that a serial receiver so trebles its width, and that a rate which was declared afterwards did not undo that. Now it does.
 After a rollback, a server whose history has a slip begins as at a first start.
 
 **Left.** Pulses faster than 500 a second, as moves under 1 ms go unnoticed. A history from 0.5.0 is taken to have no slip.

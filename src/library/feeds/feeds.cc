@@ -67,10 +67,9 @@ class FeedLoop {
     next_try_ = now + kBetweenTries;
     if (!clock_) reading_.note(open_page());
     if (wants_ntp) {
-      serving_.note(
-          UdpSocket::open(*options_.ntp, {.sharing = Sharing::first}).and_then([&](auto ntp) {
-            return ntp.close_ranks().map([&] { ntp_ = std::move(ntp); });
-          }));
+      serving_.note(UdpSocket::open(*options_.ntp, {.sharing = Sharing::first}).map([&](auto ntp) {
+        ntp_ = std::move(ntp);
+      }));
     }
     if (wants_segments) {
       writing_.note(Segments::open(options_.clockbound_dir).map([&](auto segments) {
