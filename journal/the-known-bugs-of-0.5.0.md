@@ -109,7 +109,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K103 | Some hosts widen by 0.3 ms a second for as long as a cut lasts. | open | `cut-between-two-servers-widens-hosts` |
 | K104 | Hosts reach 6 ms. | open, with no case | 12 simulated draws: in two, of five and six cuts, some servers passed 4.4 ms. The judge binds no host there |
 | K105 | Hosts narrow slowly after a congestion of all links. | open | `site-stops-during-a-congestion` |
-| K106 | A site stays wider than its share. | open, with no case | no attempt yet |
+| K106 | A site stays wider than its share. | open, with no case | two simulated sites whose link grew to 8 ms shared it within 100 s; more sites were not tried |
 | K107 | Other sites' own scopes widen for seconds, or take up to 10 s to narrow. | open | `lost-site-widens-the-scopes-of-others`, `linking-site-returns` |
 | K108 | A far host loses its floors, with an alarm, until it reboots. | open | `brief_jump_costs_the_floor_for_good` |
 | K109 | Hosts take over 3 s to recover. | open | `reboots-between-long-frames` |
