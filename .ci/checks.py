@@ -71,8 +71,8 @@ def run_round(title: str, checks: list[Check], times: Path) -> None:
 
 def run_tests(checks: list[Check], times: Path) -> None:
     """Nothing that runs in real time shares the machine with work that keeps all cores busy."""
-    run_round("pure", [check for check in checks if not check.realtime], times)
     run_round("realtime", [check for check in checks if check.realtime], times)
+    run_round("pure", [check for check in checks if not check.realtime], times)
 
 
 def matches(name: str, pattern: str) -> bool:
