@@ -292,6 +292,7 @@ static void on(int s) { stop = 1; }
 static double env(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; }
 int main(int c, char** v) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  signal(SIGTERM, on);  // before its files show that it has started
   if (chdir(v[1])) abort();
   out = fopen("rows", "wb");
   log_ = fopen("bad.jsonl", "w");
@@ -301,7 +302,6 @@ int main(int c, char** v) {
   page = v + 5;
   cfg = page + np;
   nr = c - 5 - np;
-  signal(SIGTERM, on);
   double p = env("PPM", 100) * 1e-6;
   rate = (1 + p) * (1 + 1.5 * p) - 1 + 1e-8;
   drift = 3.5 * p * (1 + 4 * p);

@@ -6,7 +6,8 @@ import os
 import time
 from time import sleep
 
-from net import MS, Net, raw, sys, until, verdict
+from all_step import AllStep
+from net import MS, Net, sys, until, verdict
 
 control = "control" in sys.argv
 step = (-2000 if control else 2000) * MS
@@ -16,19 +17,11 @@ with Net([2, 2], hosts=3, rtt_ms=2, remote=False, burst=0, drift=0.3, seed=os.ge
     end = time.monotonic() + (20 if control else 100)
     tries = 0
     while time.monotonic() < end:
-        began = raw()
-        for n in w.R.sample(w.core + w.hosts, 10):
-            w.jump(n, wall=step)
-            sleep(0.0025)
-        took = (raw() - began) // MS
+        steps = AllStep(w, step, apart_s=0.0025)
         tries += 1
         sleep(0.7 + w.R.random() / 10)
         if not until(lambda: any(w.now(h) for h in w.hosts), 10):
-            stalls = [map(int, line.split()) for line in open(w.D / "wire.late")]
-            late = max((ns for at, ns in stalls if began < at < began + 250 * MS + ns), default=0)
-            if took > 150 or late > 78 * MS:  # it is promised for round trips of under 80 ms
-                print(f"could not set the scene: steps in {took} ms, packets {late // MS} ms late")
-                sys.exit(2)
+            steps.check_scene()
             said = w.cli("status").stdout
             print(
                 *[

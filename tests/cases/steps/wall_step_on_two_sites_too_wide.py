@@ -6,6 +6,7 @@ import os
 import time
 from time import sleep
 
+from all_step import AllStep
 from net import MS, Net, sys, until, verdict
 
 step = (-100 if "control" in sys.argv else 100) * MS
@@ -21,9 +22,7 @@ with Net([3, 3], hosts=3, rtt_ms=16, remote=False, burst=0, drift=0.3, seed=os.g
         print("could not set the scene: too wide to begin with", before)
         sys.exit(2)
     for tries in range(1, 7):
-        for n in w.R.sample(w.core + w.hosts, 12):
-            w.jump(n, wall=step)
-            sleep(0.002)
+        steps = AllStep(w, step, apart_s=0.002)
         stepped = time.monotonic()
         sleep(3)
         after = narrowest("cluster"), narrowest("site")
@@ -37,6 +36,7 @@ with Net([3, 3], hosts=3, rtt_ms=16, remote=False, burst=0, drift=0.3, seed=os.g
                 f" cluster's scope and {after[1]} ms in a site's"
             ),
         )
+    steps.check_scene()
     until(lambda: max(w.widths().values()) < 5, 70)
     verdict(
         True,
