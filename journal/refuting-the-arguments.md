@@ -7,6 +7,7 @@ All 20 cases of the 15 bold rows are covered, and packet stamps.
 ## Refuted: the two runs do not look alike
 
 ### quick_step_back_hides_a_freeze (K26)
+**[Since fixed](bugs/steps/quick-step-back-hides-a-freeze.md).**
 Claim: the timerfd "counts no steps"; elsewhere, "the kernel keeps no count of steps".
 **Evidence.** It does. In Linux's fs/timerfd.c, `timerfd_clock_was_set` does `if (ctx->moffs != moffs) { ctx->moffs = KTIME_MAX; ctx->ticks++; }`,
 so each step after the first counts too, even one that cancels it. `read` gives ECANCELED and clears the count, but `timerfd_show` prints it as
@@ -22,6 +23,7 @@ The same timer shows steps that cancel exactly, to **a handle that was open befo
 That costs a descriptor, and system calls only while no agent runs. **It stands for a program that starts after both steps, which is the listed case.**
 
 ### reboot_hides_a_jump_that_no_agent_saw
+**[Since fixed](bugs/windows/reboot-hides-a-jump-that-no-agent-saw.md).**
 Claim: "Disk, clocks, lists and ledger are the same."
 **Evidence.** The ledger differs: the event's width. The wrong span was aged by the jump, from a sync before the reboot (3 s: at least 0.3 ms, about 1 ms by default).
 The other run's event comes from a fresh sync.
@@ -77,7 +79,7 @@ With no period known it is no narrower than the witness. Declared pulses of one 
 
 ## No argument ("no fix was tried", or "it stays open")
 
-- **challenges_disarm_the_sound_majority.** A regression from 0.5.0, so step 3 applies. `most_heard_` is half a poll after the first host (hosts_ahead.cc), so two frozen hosts
+- **challenges_disarm_the_sound_majority** ([since fixed](bugs/windows/challenges-disarm-the-sound-majority.md), by the sturdier rule). A regression from 0.5.0, so step 3 applies. `most_heard_` is half a poll after the first host (hosts_ahead.cc), so two frozen hosts
   can still outnumber the one sound host heard so far. Rule: challenge nobody before `all_heard_`. Four sound hosts then need four against them, and there are three.
   It costs a jumped host about 0.7 s more. Sturdier: a challenged host widens its reads, but still hands back its old span, so that no challenge changes a vote.
 - **reopening_on_cold_standby_takes_a_copys_gap** ([since fixed](bugs/postgres/reopening-on-cold-standby-takes-a-copys-gap.md), by another rule). `begin_timeline` takes a missing label for "was used". Rule: with no backup_label.old, a promotion is not `is_alone`, so reopening

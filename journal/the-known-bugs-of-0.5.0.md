@@ -29,9 +29,9 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K23 | Stamps go back after a restore. | partly fixed | left: `every-wall-clock-slow-after-a-restore` |
 | K24 | A new era begins below old stamps after a restore. | open | `furthest-wall-clock-is-silent-after-a-restore` |
 | K25 | Reads are out of order, or in an ended era. | open | `too_wide_host_reads_again` |
-| K26 | A freeze is hidden although an agent runs or has just run. | open | `quick_step_back_hides_a_freeze` |
+| K26 | A freeze is hidden although an agent runs or has just run. | fixed | bugs/steps/quick-step-back-hides-a-freeze.md, from the agent's next look on |
 | K27 | Any host reads wrongly after all servers reboot. | partly fixed | left: `half-of-many-hosts-wrong-alike-hand-back` |
-| K28 | `order --doubtful` proves a false order. | partly fixed | left: `reboot_hides_a_jump_that_no_agent_saw` |
+| K28 | `order --doubtful` proves a false order. | fixed | bugs/windows/reboot-hides-a-jump-that-no-agent-saw.md |
 | K29 | A doubtful window may be missed or too short. | fixed | bugs/windows/restart-ends-an-open-window-early.md |
 | K30 | A host reads wrongly until its next sync. | open | `host_jumps_between_syncs` |
 | K31 | Any host reads wrongly. | open | `two-servers-of-a-site-jump-alike` |
@@ -49,7 +49,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K43 | An acknowledged change is undone, and two halves give contradictory stamps. | open | `false-recover-behind-a-complete-cut` |
 | K44 | Two eras give stamps out of order. | open | `false-word-that-no-host-survived` |
 | K45 | Spans are wrong by a floor's excess, with no alarm. | open | `floor-beaten-one-way-only` |
-| K46 | A floor that was shown to be false is used again. | open, with no case | no attempt yet |
+| K46 | A floor that was shown to be false is used again. | partly fixed | bugs/floors/reboot-restores-disproved-floor.md; left, with no case: a server's reboot, and jitter |
 | K47 | A local user with no key keeps a server from starting, or makes chronyd follow a false time. | partly fixed | under systemd; left: `local_user_takes_servers_port` |
 | K48 | Someone with no key takes hosts and remote reads past 5 ms. | open | `flood_past_five_ms` |
 | K49 | Someone with no key crowds out commands, and servers' own packets. | fixed | `flood_crowds_out_commands` |
@@ -82,7 +82,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K76 | Hosts don't find their servers. | a lead, not yet tried |  |
 | K77 | `recover --trust-hosts` is refused because a host "gets new frames from elsewhere", though all servers answer. | a lead, not yet tried |  |
 | K78 | `key rotate retire` cuts a machine off. | open | `retire_cuts_off_rare_remote_reader` |
-| K79 | A handle is refused for a while. | open, with no case | no attempt yet |
+| K79 | A handle is refused for a while. | open | `idle_handle_covers_a_step_twice` |
 | K80 | A PostgreSQL subscription stops on a duplicate key. | partly fixed | left: `earlier_releases_numbers_stop_subscription` |
 | K81 | `read_at` refuses a restored database's whole past. | fixed | `promotion_after_restore_refuses_whole_past` |
 | K82 | A former subscriber refuses times after `reopen_last_promotion`. | partly fixed | left: `subscriber_used_after_seeding_stays_closed`; a fix was withdrawn, since it could reopen lost commits |
@@ -142,7 +142,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K136 | No command ends the wait for an era. | fixed | by the unit tests of `decide` |
 | K137 | `status` names a command that doesn't help, against the promise in docs/guarantees.md. | fixed | `status_names_down_for_after_a_power_cut` |
 | K138 | A cluster that is upgraded straight from 0.1.0 gives no time for 19 minutes. | fixed | `recover --down-for` ends the wait; tests/upgrade/stored.py |
-| K139 | A host refuses all reads after any step of its wall clock, even a small one back. | open, with no case | no attempt yet |
+| K139 | A host refuses all reads after any step of its wall clock, even a small one back. | open | `step_back_refuses_without_an_agent` |
 | K140 | Reads in a site's or region's scope are refused although the host reaches working servers of that scope. | open | `site-that-reboots-in-a-cut-refuses` |
 | K141 | Hosts are 46 ms wide, and the test allows them 290 s to get under 5 ms. | open | `reboot-of-all-servers-stays-wide` |
 | K142 | Spans stay wide although the operator gives a true `--down-for`. | open | `short-outage-loses-a-long-ones-credit` |

@@ -87,6 +87,7 @@ class AgentDriver {
   uint64_t missed_steps_ = 0;  // as of then
   Agent agent_;
   Published published_;
+  PageScopes published_scopes_;
   std::optional<UtcOffset> published_utc_;
   PerScope<SlotChain> chains_;
   Baseline published_baseline_;
