@@ -30,6 +30,11 @@ The third option alone would end the exposure (K36), and was tried for 0.6.0. In
 and the headline from 0.10 to 0.15. That fails the scenario's limits of 0.07 and 0.125, so it was taken out again. No case on real programs can show the exposure, since none may slew
 the machine's clock. `WallHistory.AZigzagErrsByNoMoreThanItsOwnSize` does.
 
+It was tried once more: delete `kGentleSlew`, `kFastSlewLasts`, `fast_slew_until_`, `assumed_slew`, `slewed_hard` and `one_way` from `WallHistory`, and point the planted bug `no-slew-allowance` at what is left.
+The model then places no stamp too early, with slews both ways between samples. In three runs each at 2% of the hosts, on three cores of a busy machine, the median rose from 0.063 to 0.093–0.103 ms, and the headline from 0.12 to 0.34–0.39.
+The tests of `xdp`, `clock`, `lab_run` and both daemons passed, and so did `flood_crowds_out_commands`. But `wall_step_on_two_sites_too_wide` failed under load, and then began too wide, at 4.83 ms; without the change it passed its one run, at 4.4.
+`wall_step_on_two_sites_ends_era` failed under that load too, and has no comparison. `flood_onset`, `flood_past_five_ms` and the widths at full size are unchecked. So it is still out, and K36 is open.
+
 Steps looked as if they needed a timerfd with `TFD_TIMER_CANCEL_ON_SET` in every thread. They don't:
 the two coarse clocks are updated together, so their difference changes at a step and at no other
 time, and costs two reads of 6 ns.

@@ -6,9 +6,12 @@ A site's nearest server was frozen, and missed `--no-unmasked-site`. The other t
 
 **Cause.** A reader believes one server once the others have been silent through three tries, which may take several reads. A late reply ends that count. But the library closed its socket after each timeout, so none ever came.
 
-**Rule: a silence counts only on a port that stayed open** (`RemoteRead::leave_port`). The port is kept while a canvass goes on from read to read. Whenever it is left, the tries begin again.
+**Rule: a silence counts only on a port that stayed open** (`RemoteRead::leave_port`). The port is kept while a canvass goes on from read to read. If it is left before that has ended, the tries begin again.
+Of reads that overlap, the handle remembers the one that heard a late reply. That part is by reading: no case failed without it.
 
-**Cost.** A reader that rests on one server, because the others are dead, waits for them for 180 ms again after a timeout.
+**Cost.** A dead port is kept for 180 ms longer.
+
+**Our first form caused a bug,** which a new tester, a model, found. It doubted finished canvasses too, at every timeout. Where the third try ended just before a deadline, no read ever succeeded (`timeouts_restart_the_canvass`).
 
 **Not changed.** Tries of seeds outside the roster, by which a new handle finds out a stray, still add up over short reads. That is by reading; no case was tried.
 

@@ -10,6 +10,7 @@ a timer with `TFD_TIMER_CANCEL_ON_SET` gains a tick at each step, and `/proc/sel
 **Rule: an agent or a server that has seen fewer steps than the kernel has counted drops its time** (`MissedSteps`), as it does after an absence. The count rises just after the clock changes, so the two are compared as running totals.
 
 **Not chosen.** One timer for the life of the process. Once it has rung it also counts calls that step nothing, such as a new offset of TAI, and those may come on all machines at once. So it is replaced after 0.4 s of quiet.
+A new tester, a model, recalled that chronyd sets TAI's offset just after its first step. So a change of that offset accounts for one tick. No test covers that.
 
 **Cost.** One `poll` for each look at the clocks. Two harmless steps between two looks cost a host its span until its next sync, and a server its time. On every machine at once, they would end the era.
 

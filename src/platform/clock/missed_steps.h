@@ -33,6 +33,7 @@ class MissedSteps {
   };
 
   Duration sum_;  // read before the tally begins, so that a step in between is not taken for missed
+  Duration tai_;  // its offset. The kernel counts a change of that too
   Tally tally_;
   Duration changed_{};  // when `known` last did, by the machine's counter
   uint64_t missed_ = 0;
