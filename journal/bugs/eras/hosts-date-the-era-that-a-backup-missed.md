@@ -7,7 +7,7 @@ No server can tell. But agents now [keep a file](../windows/lost-list-hides-a-ju
 **Rule.** That file has the era and its lead over the host's wall clock. Where at least two hosts had an era that the servers lack, the date is at least what most of those make of it.
 Whatever the hosts' clocks are ahead of the servers' comes off, and is waited for instead. An ordinary power cut misses no era, so nothing changes there.
 
-**Cost.** The file is synced once a minute. If most of those hosts had slow clocks that the reboot has mended, the era [waits](mended-hosts-put-the-era-ahead.md).
+**Cost.** The file is synced once a minute. If most of those hosts had slow clocks that the reboot has mended, the era leads by as much, [up to an hour](mended-hosts-put-the-era-ahead.md).
 
 **Left.** Hosts without the file: those of earlier releases, as in `backup_misses_eras_of_0_4_0`.
 

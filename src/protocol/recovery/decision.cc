@@ -71,8 +71,7 @@ class Outlook {
   // bound. A wall clock that is behind never does, so the counters end it as well.
   Duration left_unattended() const {
     const Duration left = wait_after(era_, hold_) + lead_ - unsteered();
-    return std::max({with_missed_lead(left + gain_ + doubt_ + behind_),
-                     std::min(bound_ - date_, left + ahead_),
+    return std::max({left + gain_ + doubt_ + behind_, std::min(bound_ - date_, left + ahead_),
                      frames_missed_ ? beyond_stored_ - std::max(date_, bound_) : 0ns});
   }
 
@@ -80,7 +79,7 @@ class Outlook {
   // so it counts only beside another.
   Duration left_on_word(Duration vouched) const {
     if (!borne_out()) return Duration::max();
-    return with_missed_lead(std::max(left_on_trust(vouched) + lead_ + behind_, bound_ - date_));
+    return std::max(left_on_trust(vouched) + lead_ + behind_, bound_ - date_);
   }
   Duration left_on_trust(Duration vouched) const {
     return left_without_backups(vouched) + gain_ + doubt_;
@@ -108,20 +107,13 @@ class Outlook {
     return began + 2 * (hold_ + carried_excess(era_)) >= horizon;
   }
 
-  // A missed era seems to have led the date if the hosts' clocks were slow then, or are fast now.
-  // So the next leads only if the hosts have had frames beyond the date. Otherwise that is waited
-  // for.
+  // Hosts whose clocks have become fast since must give no lead. That is waited for instead. Clocks
+  // that were slow then feign one too, so a lead that no server's clock can give needs a frame to
+  // show.
   void date_missed_era(const OtherClocks& others) {
     const ClusterTime missed = others.missed - std::max(others.usual - stall_->wall, 0ns);
-    if (missed <= date_) return;
-    if (!date_was_past(others.stored)) {
-      date_ = std::max(date_, std::min(missed, beyond_stored_));
-    } else if (missed - date_ <= kFurthestWallLead) {
-      missed_lead_ = missed - date_;
-    }
-  }
-  Duration with_missed_lead(Duration left) const {
-    return std::max(left, std::min(left + missed_lead_, beyond_stored_ - date_));
+    if (missed <= date_ + kFurthestWallLead || !date_was_past(others.stored))
+      date_ = std::max(date_, missed);
   }
 
   // The disks are old copies, so the hosts' files give the bound. If the date fits them once its
@@ -171,9 +163,8 @@ class Outlook {
   Duration ahead_{};
   bool frames_missed_ = false;
   ClusterTime beyond_stored_;  // above all reads, by the hosts' files
-  // How far the date may be below the last read, for each of five reasons.
+  // How far the date may be below the last read, for each of four reasons.
   Duration lead_{};
-  Duration missed_lead_{};
   Duration gain_{};
   Duration doubt_{};
   Duration behind_{};
