@@ -49,7 +49,7 @@ class ClusterSteerer final : private Mandate {
 
   std::optional<ClusterTime> steered_until(const Frame& last,
                                            const std::vector<ProbeReply>& replies);
-  bool word_awaits_a_site(const std::vector<ProbeReply>& replies);
+  bool lacks_a_running_site(const std::vector<ProbeReply>& replies) const;
   bool awaits_sites(const Frame& first, const std::vector<ProbeReply>& replies);
 
   Quorum* quorum_;
@@ -60,9 +60,9 @@ class ClusterSteerer final : private Mandate {
   SavedHorizon saved_horizon_;
   Duration saved_lead_ = steerer_.frame().lead.value_or(0ns);
   std::optional<LocalTime> founding_since_;
-  std::optional<LocalTime> awaited_since_;  // the word, or the last answer of a site that it awaits
-  std::optional<DownFor> word_;             // an operator's, which came before this round's probes
-  std::optional<DownFor> credited_;         // by the newest frame, until that is committed
+  std::optional<LocalTime> word_since_;
+  std::optional<DownFor> word_;      // an operator's, which came before this round's probes
+  std::optional<DownFor> credited_;  // by the newest frame, until that is committed
   // Of the step that is under way.
   LocalTime now_;
   Actions* actions_ = nullptr;
