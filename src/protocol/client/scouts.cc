@@ -60,8 +60,7 @@ void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
 }
 
 void Scouts::search(size_t most, LocalTime now, Random& random, std::vector<Inquiry>& out) {
-  ask(
-      most, [](const Contact&) { return true; }, now, random, out);
+  ask(most, [](const Contact&) { return true; }, now, random, out);
 }
 
 void Scouts::review(std::span<const Source> in_use, Duration width, size_t most, LocalTime now,
