@@ -1,7 +1,7 @@
 """Right: an era waits only "for as long as the servers' wall clocks are behind" the operator's, and
 "if yours was wrong, set it right and repeat the command" (docs/runbook.md).
 Trigger: after a power cut one server of three stays dead, so the operator runs a plain `recover`,
-on a machine whose clock is nine hours fast. They set it right and repeat the command. In the control
+on a machine whose clock is nine hours fast. They set it right and repeat it. In the control
 it was always right. A refuse_ms of 3 shortens the wait of 18 minutes. `last` plays 0.5.0."""
 
 import os
@@ -41,4 +41,4 @@ with World() as w:
     if until(lambda: all(map(w.now, HOSTS)), 60):
         verdict(False, "the hosts read again")
     left = w.status()["waits"][0]["left_ns"] / 1e9
-    verdict(True, f"with every clock right, a repeat exits {second.returncode}; {left:.0f} s are left")
+    verdict(True, f"with every clock right, a repeat exits {second.returncode}; {left:.0f} s left")
