@@ -42,3 +42,16 @@ Four models that wrote none of these changes read them, and ran nothing. [The ju
 - `noiseless_samples_keep_reference_wide` has noise until its scene is set. It had never set one.
 - `takeovers_make_strays_outnumber_the_cluster` sets no scene if hosts that never meet the strays are past its limit too.
 - The unit test of the deleted shelf is gone.
+
+## The third fixes
+
+Two models read each other's changes and the rest, and ran nothing. They found these weaker:
+
+- `step_back_before_first_start_misplaces_xleave` allows 200 s for UTC to return, and not 25. It judges all reads meanwhile.
+- Both `wall_step_on_two_sites` cases set no scene if they fail after steps over 150 ms apart, or a round trip over 80 ms. Those are the promise's conditions.
+- `paused_server_obeys_a_lapsed_recover` waits 5 s for `status` to answer.
+- One test of `Measurements` now declares its rate, and another judges the interval and no longer the state.
+- `test_it_mends_what_a_clean_restore_left` now has to delete a gap first.
+- Sanitizers have three times the usual time. `number-outlasts-a-step` needs a second edit to be caught.
+- `first-choice-by-a-false-floor` is open at another seed, and its planted bug is gone with the code.
+- Software clocks count their own steps. No test has the kernel count a real one.

@@ -42,7 +42,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K36 | One sync is wrong by the smaller correction. | open, with no case | packet-stamps.md; it has only a unit test |
 | K37 | A reader of ClockBound's segments is wrong by the size of a step, a fast slew or a suspend. | open | `segments_miss_a_step_after_a_kill` |
 | K38 | An epoch is reused, or falls. | open, with no case | no attempt yet |
-| K39 | A reference's interval misses UTC. | fixed | for [up to 500 pulses a second](bugs/utc/pulses-are-narrower-than-their-witness.md) |
+| K39 | A reference's interval misses UTC. | partly fixed | what is left: `pulses_locked_to_a_wide_receiver_miss_utc` |
 | K40 | UTC is wrong, by 2 s in one record. | open | `cut_off_host_keeps_a_wrong_utc` |
 | K41 | `recover --no-host-survived` is taken although a host in reach can still read, so two eras give stamps. | open | `recover_overlooks_slow_agent_of_0_4_0` |
 | K42 | A false `recover` is obeyed though hosts could contradict it. | fixed | `false-recover-at-a-voter` |

@@ -1,0 +1,7 @@
+# The update took a restore for a takeover
+
+Found by the tester of the fixes to PostgreSQL and UTC, a model. Open, with no fix tried.
+
+**Cause.** A regression from 75a8298b. A small database that was restored under a higher `max_connections` keeps a base above its numbers, which can pass the test for a takeover.
+
+**Test.** The open case of this name.
