@@ -55,3 +55,63 @@ Two models read each other's changes and the rest, and ran nothing. They found t
 - Sanitizers have three times the usual time. `number-outlasts-a-step` needs a second edit to be caught.
 - `first-choice-by-a-false-floor` is open at another seed, and its planted bug is gone with the code.
 - Software clocks count their own steps. No test has the kernel count a real one.
+
+## The whole release
+
+A model that wrote none of it read every change from 0.5.0 to f98ce83b in existing cases, planted bugs, the audit, the lab and the guarantees, and skimmed the other tests and `.ci`.
+It ran what the first table names. It did not run the planted bugs.
+
+### Weaker without need
+
+| file | what was lost | strict form |
+| --- | --- | --- |
+| `eras/backup_misses_longer_takeover` | `admin.toml.seen` now makes its second word fail, so it never plays `--trust-wall-clocks` on the backup, which was its bug. It waits 100 s, not 30. | The file of 0.5.0, with `admin.toml.seen` deleted at the restore: right in 20 runs of 20. |
+| `eras/trust_wall_clocks_on_init_disks` | It asks for that refusal. Without the file the word is still taken on the disks from `init`, and no case judges that era. | The same: right in 20 runs of 20. |
+| `tests/sim/scenarios_test.cc` | Level 4 plays seeds 1 to 300, of which three must fail in a named way, and no longer 301 to 400. | Play both. All of those 100 pass. |
+
+### Weaker, for a reason
+
+| file | verdict |
+| --- | --- |
+| `docs/guarantees.md`, promises 2 and 3 | Saves must take under 10 s, and a step refuses reads only once the agent has been gone for 0.4 s. Other pages of 0.5.0 said both already. |
+| the same, windows and XDP | It now points to jumps that leave no trace, and leaves floods out for XDP. Other pages of 0.5.0 said those too. |
+| the same, exception 2 | **Weaker.** Any wall step of a stopped server may widen spans. That is the cost of [a fix](bugs/steps/stopped-servers-miss-a-freeze.md). |
+| the same, waits | **Weaker.** An era also waits for slow wall clocks. That is the cost of keeping stamps from going back. |
+| `promises.md` | It was drawn anew from 0.5.0's manual, and four entries then followed the product. C15: a reboot no longer gives a host its floors back, which is safer and costs width. C63 loses follow-ups. O2 adds a cause of exit 2. O12 has the new refusals. |
+| `lab/sim/leeway.*` | **Looser** for a step while a server is away, and for a freeze, which counts as a step. The first also covers a pause of under 0.4 s, which the product outlasts. `only-timed-site-freezes-beside-a-voter` passes by the judge's changes, and by no fix. A scope's new era excuses less. |
+| `lab/sim/network_limit.cc` | **Looser.** A host whose own servers lag may have 5 ms. That is still promise 2. |
+| `lab/sim/draft.*` | 15% of seeds play an aimed incident in place of their old one. We played 0.5.0's files again wherever they differ, for 74 of CI's 400 seeds. 63 pass. Eleven, as cut down by `--show`, fail only by a known width, as they did then. |
+| `lab/sim/draft_accidents.cc` | **Longer** by up to 200 s on the disks from `init`, for the new wait. |
+| `tests/audit/director.py` | **Easier.** Its operator sets hosts' wall clocks back, but only while `status` asks for that. No limit changed. |
+| `utc/step_back_before_first_start_misplaces_xleave` | **Looser in time,** 200 s for 25. It judges more reads, and now asks that the reference is `good` again. |
+| `steps/wall_step_on_two_sites_*` | A failure outside the promise's conditions sets no scene. The run still fails if that happens alone too. |
+| `utc/equal_samples_keep_paused_reference_wide` | The same by default. Its noiseless twin has noise until the scene is set. |
+| `scopes/seed-41001665` | It plays seed 3, which showed the bug later on. The old seed passes too. |
+| `handbacks_test`, `decision_test`, `recover_test`, `update_test`, `replication_test` | As the earlier checks say. A dump of version 1 or 2 is now asked only for times up to its last commit. |
+| `lab/run/demo.toml` | It runs at level 3, so it no longer shows a cut-off site that stays narrow. |
+
+### As strict, or stricter
+
+| file | verdict |
+| --- | --- |
+| `docs/guarantees.md`, assumptions | Three ask for less. The sample of 31 hosts is `ClockSample::kMostHosts`, and it only adds a way to be right. |
+| `lab/sim/width_check.*`, `known_widths.h`, `scenario.cc` | A liar in a pair excuses only the hosts that use that site. Two new names split an old excuse, and cover no more reads. |
+| `draft_mishaps.cc`, `draft_partial.cc` | A false `recover` is drawn at mere voters too. |
+| `host_machine.*`, `world.*`, `machine.*` | A new check of windows. A paused agent misses steps, as the real one does. |
+| `simulation.cc`, `swarm.cc`, `fault_keys.cc`, `pack.cc`, `demo.cc` | One excuse less, new counts and a new key. The operator's clock is always right. |
+| `eras/backup_misses_waited_eras` | Unchanged as CI plays it. Only the form `defaults` gives another word. |
+| two cases of `installation`, eight of `keys` | They skip `*.new` when they copy a folder that a daemon is writing. No verdict reads such a file. |
+| `library/cut_page_ends_masked_reader` | Unchanged unless its open twin sets `READS_FIRST`. It must now end right. |
+| `load/flood_onset`, `recover/failed_word_hides_removal`, `utc/pool_keeps_restarted_reference_wide` | Comments only. |
+| `recover/recover_overlooks_slow_host` | Unchanged, but for an argument that its open twin passes. |
+| four cases of `postgres` | The same steps, from the kit. The class `Logical` moved to `subscription_test.py`, and lost no assertion. |
+| `scopes/cut_off_site_goes_on` | It may take five lists, not two, to show clear time again. Each must doubt the wrong stamp. |
+| `steering/linking-site-returns`, `seed-143007822` | Other seeds, but both are open, and must fail. |
+| `utc/step_back_misplaces_other_source`, `kit/references.py` | The sources now tell how long a request waited, as a real one does. |
+| the rest of `kit` | New helpers, clocks that count their steps, and a wait for the recorder. No judge changed. |
+| `play.py`, `run`, `.ci` | An open case must fail in its named way, and a test that skips itself fails. Ten cases get more cores, and sanitizers more time. |
+| `open.toml` | No case that 0.5.0 had joined it, or moved to `sometimes`. Twenty left it. `sometimes` lost two and gained four new ones, which can't show that a fix works. |
+| planted `far-wall-clock-outvoted-by-a-part` | The same fault. Hosts' files now hide it in the old scenario, which still runs. The new one has too few hosts for that. |
+| planted `wall-step-left-unsaved`, `remote-read-believes-one-server` | The same faults, caught by other tests. The first has a unit test in place of a scenario. |
+| the other planted bugs | New anchors or names of tests. Two need a second edit, and two went with follow-ups. |
+| the other tests | New tests and signatures, or as the earlier checks say. `stored.py` goes on where it used to return. |
