@@ -1,6 +1,6 @@
 # A backup missed an era that led the date
 
-Known as K24 and K8. An era went by one fast wall clock, or was begun by 0.4.0. Disks from before it were restored, and stamps went back by its lead: 1,795 s in the case.
+The model that listed 0.5.0's known bugs found it in the guarantees and the journal (K24 and K8). An era went by one fast wall clock, or was begun by 0.4.0. Disks from before it were restored, and stamps went back by its lead: 1,795 s in the case.
 
 No server can tell. But agents now [keep a file](../windows/lost-list-hides-a-jump.md), so there is evidence in reach.
 

@@ -4,4 +4,6 @@ A lead from a tester's reading, known as K15, and shown only by a unit test. A s
 
 **Rule.** Pins are held to the newest frame's era, as peers' answers already were.
 
+**Cost.** Such a server has no span until a pin of the new era comes. Not measured.
+
 **Test.** `ErasOfScopes.ALatePinGivesNoSpanOnceTheNextErasFrameHasCome`.

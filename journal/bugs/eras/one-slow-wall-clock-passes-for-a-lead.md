@@ -11,4 +11,6 @@ put the next era a day ahead, or held it back for a day.
 
 An earlier form of this fix was held back for seed 655120256, which turned out to fail without it too.
 
+**Cost.** A true lead that only a frame shows is outvoted by most servers' estimates. Not measured.
+
 **Tests.** `one_mended_wall_clock_leads_the_era`, `one_slow_anchor_holds_back_the_era`; `Floors.OneSlowWallClockGivesNoLead`.

@@ -5,3 +5,5 @@ Found by the tester of the operator's tools, a model. After a restore, the runbo
 **Cause.** [Only members get new keys](rotation-rekeys-removed-server.md), where 0.5.0 wrote all folders.
 
 **Fix.** All servers have the same `server.keys`, so the runbook now says to give it a present one. With that step the tester's script passes. No code changed.
+
+**Cost.** One more step in that restore.

@@ -6,4 +6,6 @@ Found by the tester of the operator's tools, a model. On a node whose name has o
 
 **Fix.** The name is cut again, as in 0.5.0, and the agent now warns of that.
 
+**Cost.** One warning. As in 0.5.0, only the start of such a name is shown.
+
 **Test.** The case `helm_long_node_name_stops_agent`, which runs the rendered command with no kubelet.

@@ -6,6 +6,8 @@ Found by the tester of clients, a model, before any release.
 
 **Fix.** It is reached by TLS descriptors, for which glibc uses spare static storage while there is some.
 
+**Cost.** A plug-in's copy may use up some of that spare storage. The effect on a read's time was not measured alone.
+
 **Left.** A process whose other plug-ins have used those 512 bytes up, and a build by clang for x86-64. There a thread's first read or id still allocates.
 
 **Test.** The case `first_id_aborts_without_memory`.

@@ -6,4 +6,6 @@ Seen by the tester of clients, a model. 0.5.0 fails alike.
 
 **Fix.** The carried copy has no such notes. Its exceptions never leave it, so only a debugger of the library could miss them.
 
+**Cost.** Only those notes.
+
 **Test.** The case `gold_cannot_link_carried_library`.

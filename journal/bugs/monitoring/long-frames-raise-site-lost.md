@@ -6,4 +6,6 @@ Found by the tester of the operator's tools, a model, before any release. With `
 
 **Fix.** Those count from when the next frame is due.
 
+**Cost.** A lost site is reported up to one frame's period later.
+
 **Test.** The case `long_frames_raise_site_lost`.

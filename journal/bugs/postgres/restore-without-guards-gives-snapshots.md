@@ -8,6 +8,8 @@ Found by the tester of clients and connectors, a model. `pg_restore -e` stopped 
 
 **Rejected.** Failing the first use. That would stop all stamped commits where someone has restored the rows into a plain table on purpose.
 
+**Cost.** Such a restore gives no past snapshots, even if its rows are whole. The time of the check was not measured.
+
 **Left.** The table stays a plain one, and nothing guards its later rows.
 
 **Test.** The case `restore_without_guards_gives_snapshots`.

@@ -6,6 +6,8 @@ Found by the tester of the extension's version 4, a model. A database subscribed
 
 **Fix.** The column must hold numbers. The update warns of each such table, and the error says to rename the column.
 
-**Left.** An unrelated `txn bigint` is still refused. A subscriber can't tell it from a ledger's copy whose publication has lost the stamps.
+**Cost.** A `txn` column that holds no numbers is no longer guarded. Not measured.
+
+**Left.** An unrelated `txn bigint` is still refused (the open case `unrelated_txn_numbers_stop_snapshots`). A subscriber can't tell it from a ledger's copy whose publication has lost the stamps.
 
 **Test.** The case `unrelated_txn_column_stops_snapshots`.

@@ -1,6 +1,6 @@
 # A `--down-for` that the servers' own disks refuted was cut to fit, and used
 
-Known as K131. The credit then ran from the disks' last frame, though later ones were lost.
+Found while [breaking the recovery](../../breaking-the-recovery.md) of 0.5.0, and listed by a model as K131. The credit then ran from the disks' last frame, though later ones were lost.
 
 **Rule.** That frame shows that an earlier process ran, so a word that reaches more than some seconds past it is false, and is refused.
 

@@ -7,4 +7,4 @@ Open. A known issue, from a tester that was a model. With 60% loss between two s
 **A failed attempt.** The 3 s counted from the last answer of any anchor of the lacking site, and the case passed three times of three. But its tester, a model, saw that one steadily late anchor
 then keeps the word from all sites for good. That is worse, so it was undone. Recording the credit by row would need no wait.
 
-**Test.** The case of this name may fail.
+**Test.** The case `lossy_link_wastes_down_for` may fail.

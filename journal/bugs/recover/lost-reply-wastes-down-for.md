@@ -8,4 +8,6 @@ Found by the tester of the servers' core, a model. With 30% loss between two sit
 
 To record the credit by row would need no wait, and serve a site that returns later too. That changes the frame and the check's proof, and was not tried.
 
+**Cost.** The word may take effect up to 3 s later.
+
 **Test.** `lost_reply_wastes_down_for`.

@@ -9,4 +9,4 @@ It also needs a request that tells a clock and can force nothing.
 
 **Way out.** `--no-host-survived` from a right clock, if that is true, or a restart of all servers at once.
 
-**Test.** The case of this name is expected to fail.
+**Test.** The case `plain_recover_keeps_a_mended_clock` is expected to fail.

@@ -1,6 +1,6 @@
 # A replayed query got a larger reply at a forged address
 
-The manual admitted it (K54). In a cluster of three, replays got up to 10 times their size.
+The manual admitted it, and the model that listed 0.5.0's known bugs found it there (K54). In a cluster of three, replays got up to 10 times their size.
 
 **Rule: a server answers a command only at an address that has shown its pass.** The pass is a MAC of the address and the half minute, under a secret of the process. A request without it gets just the pass, in 44 bytes.
 It is still carried out, so the rules on replayed changes, and their tests, are as before.

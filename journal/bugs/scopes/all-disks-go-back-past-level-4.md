@@ -1,6 +1,6 @@
 # `recover` gave up the step to level 4
 
-Known as K5. A site had parted from cluster time in a cut, and all disks were restored from level 3. The cluster's steerer pinned the site again, 2.7 ms out of order.
+A known issue of 0.5.0, from [the check of own scopes](../../own-scopes-checked.md), which a model listed as K5. A site had parted from cluster time in a cut, and all disks were restored from level 3. The cluster's steerer pinned the site again, 2.7 ms out of order.
 
 **Rule.** Hosts tell whether they have seen level 4. If one that knows of a lost change has, `recover` keeps that level, and the scopes come back as they do on the files from `init`.
 

@@ -4,4 +4,6 @@ Suspected by the reviewer of the design, a model. It takes a faulty server, and 
 
 `Join` refused the cluster's key, and `Claim` did not. A voter would save a seat for it, and could then decode none of its votes. Such a claim is now refused as it is decoded.
 
+**Cost.** None known. A sound server sends no such claim.
+
 Test: `Claim.ForTheClustersScopeIsRefused`.

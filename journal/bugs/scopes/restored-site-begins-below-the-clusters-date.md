@@ -10,4 +10,6 @@ The scope should have waited, but read the countdown from the hosts' replies, wh
 **A failed attempt.** The scope began at its own date, after waiting for the cluster's. Its first pins still aimed at the cluster's time. To stop that too would leave the two apart for good,
 and one fast clock would then cost each site an hour after every power cut. So in a cut, it remains an assumption that the furthest clock answers.
 
+**Cost.** A scope's new era goes by the furthest wall clock of any site, even a fast one. Not measured.
+
 **Test.** The scenario `restored-site-begins-before-the-cluster`.

@@ -10,4 +10,6 @@ That alone left hosts at up to 6 ms. The end that hosts ask less gives way, and 
 
 In a site of two the ends still share it, since its hosts need both.
 
+**Cost.** The end that gives way is wider than if both shared the cut. Not measured.
+
 **Tests.** `one_cut_link_widens_a_site_beside_another`; tests/sim/faults/steering/one-cut-link-beside-another-site.toml.

@@ -8,4 +8,6 @@ Found in the swarm, by the model that sorted its failures. A site's only server 
 
 The tester's patch did so for any site that a frame lacks. That would include one whose replies were lost once.
 
+**Cost.** The slow site goes on bearing its lag alone. Not measured.
+
 **Test.** `slow-server-turns-sound-and-widens-the-others`.

@@ -8,4 +8,6 @@ We first suspected the stall between long frames. Forty simulated runs showed no
 
 **Rule: the seconds begin once it has a span and the steerer has reached it.** An anchor that hears the steerer but none of its hosts now stops asking them after 5 s.
 
+**Cost.** Hosts that first reach such an anchor after those 5 s are not asked. Not measured.
+
 Test: `UnpinnedAnchor.*`. With sixteen copies of the case on one or two cores, it also fails with 9 to 28 requests. We took those for the early rounds that a jittery path calls for, and didn't trace them.

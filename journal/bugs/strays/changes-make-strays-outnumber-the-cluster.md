@@ -1,6 +1,6 @@
 # Strays that made more changes captured a host
 
-Found while mending [the like bug with takeovers](takeovers-make-strays-outnumber-the-cluster.md). Three removed servers ran on old disks, and thirty `settings set` reached them. A host that had heard of their removal then took
+Found by the model that was mending [the like bug with takeovers](takeovers-make-strays-outnumber-the-cluster.md). Three removed servers ran on old disks, and thirty `settings set` reached them. A host that had heard of their removal then took
 the cluster for the strays, and stopped syncing with it. By reading, 0.5.0 does the same.
 
 **Cause.** Servers name a change by its number and its branch. Hosts know only the number.

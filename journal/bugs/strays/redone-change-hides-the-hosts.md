@@ -7,6 +7,8 @@ Found by the tester of the core, a model. A regression from [`Forks`](changes-ma
 
 **Rule.** A request whose reply has the shorter count is live.
 
+**Cost.** Such a request counts against a word though it echoes nothing. Not measured.
+
 **Left.** Those hosts don't give the time back, so the era ends. `status` doesn't name the change that they know.
 
 **Test.** The case of this name.

@@ -8,6 +8,8 @@ Found by the tester of clients, a model. `utc convert` missed UTC by 47 ms for a
 
 Weighing both sides of each gap was not taken: after a long one, the later entry is too wide to contradict anything.
 
+**Cost.** One more entry for each withdrawal. `utc convert` may refuse stamps that follow one. Not measured.
+
 **Left.** Logs of 0.5.0 have no such entries.
 
 **Tests.** The case `log_keeps_withdrawn_offset`, and `UtcLog.NoEntryIsCarriedPastAWithdrawal`.
