@@ -448,6 +448,25 @@ TEST_F(Remote, TwoServersOfAnUnmaskedSiteNeedNoOtherSite) {
   EXPECT_EQ(requests, 2);
 }
 
+TEST_F(Remote, NorDoTheyIfOneIsSlowToAnswer) {
+  roster = roster_of({{"a", 2}, {"b", 3}});
+  roster->settings.unmasked_sites = {"a"};
+  open("a");
+  for (int n = 0; n < 3; ++n) read();
+  cut_off = {1, 2, 3, 4};
+  std::vector<Outgoing> out;
+  reader.start(++entropy, now(), out);
+  for (size_t sent = 0; sent < out.size(); ++sent) exchange(Outgoing{out[sent]}, out);
+  cut_off.erase(1);
+  out.clear();
+  time += reader.patience();
+  reader.on_silence(now(), out);
+  for (size_t sent = 0; sent < out.size(); ++sent) exchange(Outgoing{out[sent]}, out);
+  EXPECT_FALSE(reader.result().value().unmasked);
+  EXPECT_FALSE(read().value().unmasked);
+  EXPECT_EQ(silences, 0);
+}
+
 TEST_F(Remote, ServersThatAnswerAfterEachReadHasEndedAreNotSilent) {
   roster = roster_of({{"a", 1}, {"b", 2}});
   open("a");

@@ -129,7 +129,8 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   voter->nonce = 0;
   std::erase_if(votes_, [&](const Vote& vote) { return vote.who == voter->who; });
   receipt.who = voter->who;
-  receipt.usable = receipt.verdict == Verdict::used && trust_.ready();
+  receipt.usable =
+      receipt.verdict == Verdict::used && (reading_ ? trust_.takes_votes() : trust_.ready());
   if (receipt.usable) cast(*voter, reply, received, receipt);
   return receipt;
 }

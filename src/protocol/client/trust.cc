@@ -226,6 +226,20 @@ bool Trust::canvassing() const {
   return !ready_ && std::ranges::any_of(strangers_, &Stranger::canvassed);
 }
 
+bool Trust::takes_votes() const {
+  const auto had_its_say = [](const Stranger& one) {
+    return one.listed || one.answered || one.silent;
+  };
+  return ready_ ||
+         (compared_ && vouched_ && canvassed_ && std::ranges::all_of(strangers_, had_its_say));
+}
+
+void Trust::abandon_canvass() {
+  for (Stranger& stranger : strangers_) stranger.canvassed = false;
+  canvassed_ = false;
+  check_ready();
+}
+
 void Trust::doubt_silences() {
   silences_doubted_ = true;
   if (canvassing()) tries_ = 0;
@@ -250,9 +264,7 @@ void Trust::hear_late(uint64_t nonce) {
   const auto late = [&](const Stranger& one) {
     return one.canvassed && one.inquiry.nonce == nonce;
   };
-  if (ready_ || std::ranges::none_of(strangers_, late)) return;
-  for (Stranger& stranger : strangers_) stranger.canvassed = false;
-  check_ready();
+  if (!ready_ && std::ranges::any_of(strangers_, late)) abandon_canvass();
 }
 
 void Trust::check_ready() {

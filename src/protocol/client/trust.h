@@ -93,7 +93,7 @@ class Trust {
   // `after`: servers that have lost their disks may not know it. No span of it may be readable.
   void expire_era(Scope scope, LocalTime now, Duration after);
 
-  // Rule 3. Until this holds, no time may be taken.
+  // Rule 3. Until this holds, no time may be taken, except by `takes_votes`.
   bool ready() const { return ready_; }
   // Those that rules 3 and 5 ask now: all at first, and later one at a time.
   std::vector<Inquiry> inquiries(LocalTime now, Random& random);
@@ -107,6 +107,11 @@ class Trust {
   bool vouched() const { return vouched_ || canvassed_; }
   bool canvassed() const { return canvassed_; }
   bool canvassing() const;
+  // For a remote read: it is `ready`, or waits only to learn whether one server may be believed
+  // alone. Two votes don't need that.
+  bool takes_votes() const;
+  // Nothing may rest on it afterwards.
+  void abandon_canvass();
   // For a reader that has not been listening.
   void doubt_roster() { vouched_ = canvassed_ = false; }
   // Holds time back until these have had their say, or most of them have answered with a steerer.

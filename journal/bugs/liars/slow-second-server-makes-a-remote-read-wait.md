@@ -1,0 +1,15 @@
+# A second server that was 10 ms late made a remote read wait for far sites
+
+Found by a model that looked into why `unmasked_remote_reads_wait_for_far_sites` failed on a busy machine: 23 of 40 reads timed out.
+
+An unmasked site had two sound servers, and other sites were 80 ms away. With one server's replies delayed by 10 ms, a read with a timeout of 50 ms failed.
+
+**Cause.** After 10 ms with one vote, the read [began to canvass](unmasked-remote-reads-wait-for-far-sites.md). Until that ended it took no vote, so the second was thrown away.
+
+**Rule.** A canvass holds back only a lone vote. A read goes on asking its site meanwhile, and ends with two votes if it would have taken them without the canvass: the seeds have had their say, and a server with a steerer has vouched for any floor.
+
+**Cost.** More requests to the site's servers during a canvass: one each for every silence.
+
+**Not chosen.** Calling the canvass off when a second server answers. If that server is always late, each short read would begin the canvass anew, and none would end.
+
+**Test.** `Remote.NorDoTheyIfOneIsSlowToAnswer`.
