@@ -96,7 +96,7 @@ def sanitized(stage: str, parts: list[str] | None = None) -> list[Check]:
     checks = tests(stage, f"build-ci/{stage}", parts)
     for check in checks:
         options = f"log_path='{reports_of(check.name)}':print_stacktrace=1"
-        check.timeout_s *= 3  # the longest simulations take 25 minutes under ASan
+        check.timeout_s *= 4  # the longest simulations take 30 minutes under ASan
         check.command[:0] = ["env", *(f"{tool}SAN_OPTIONS={options}" for tool in ("A", "UB", "T"))]
     # Swarms and long cuts take minutes, so they start first.
     slow = re.compile("Swarm|Passes/.*(cut|split)")

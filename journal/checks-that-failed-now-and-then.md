@@ -19,3 +19,19 @@ Each was played 12 times, 8 of them starved, and none ended wrong. Their cause i
 
 With ten or more cases on four cores, `cut_off_site_goes_on` and both `wall_step_on_two_sites` cases still fail at times. The latter also did so within
 the promise's conditions as far as the kit can measure them, with steps 95 ms apart and packets 40 to 60 ms late. It can't see how long a server waited to run.
+
+## Measuring the stalls
+
+`kit/stalls.py` now can: a thread on each core sleeps for 5 ms, and notes when it wakes over 5 ms late. A case that is about to call a width or a timeout wrong first asks it.
+If a core lost over a tenth of the time in question, the case sets no scene, and must then end right when played alone. No limit has changed, and stalls excuse no read out of order.
+
+| check | cause | change |
+| --- | --- | --- |
+| `unmasked_remote_reads_wait_for_far_sites` | [A bug](bugs/liars/slow-second-server-makes-a-remote-read-wait.md): a stall of 10 ms failed a read that had 50. | Fixed. It also asks about stalls. |
+| `timeouts_restart_the_canvass` | A read needs 16 of its 35 ms. With five cases on two cores, 77 of 141 timed out. | It asks about stalls. |
+| `cut_off_site_goes_on` | Spans were over 2 ms in two runs of three in which cores stalled for 30% of the time, and in none of three at 9 to 15%. | The same, unless order or the doubtful windows fail. |
+| both `wall_step_on_two_sites` | A server that waits to run lengthens a round trip. | Stalls count towards the promise's 80 ms. |
+| both `takeovers_add_up` cases, and `far_sites_loss_widens_a_narrow_site` | On a busy machine they often began too wide, and they judge a growth of 0.4 or 0.8 ms. | They wait up to 20 s for the first width, and ask about stalls. |
+| `split_lets_a_second_server_stop` | Not found: ten starved runs passed. It looked at the alert once, and a slow scrape, query or save would each hide that. | The alert must stay on for 5 s, within 30 more. |
+
+The kernel's counts of time spent waiting for a core, and of stolen time, were tried first. They add up many short waits that do no harm: 137 to 268 ms in the 300 ms after each of ten steps that all went well.

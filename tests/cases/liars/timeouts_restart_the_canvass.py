@@ -5,11 +5,12 @@ It reads without a pause, with a timeout of 35 ms. The control allows 300 ms.
 """
 
 import ctypes
-import time
 
-from net import LIB, MS, Net, sys, until, verdict
+from net import LIB, MS, Net, raw, sys, until, verdict
+from stalls import Stalls
 
 TIMEOUT = (300 if "control" in sys.argv else 35) * MS
+stalls = Stalls()
 with Net([1, 1, 1], hosts=[1, 0, 0], burst=0, remote=False) as w:
     w.up()
     w.finish()
@@ -22,8 +23,10 @@ with Net([1, 1, 1], hosts=[1, 0, 0], burst=0, remote=False) as w:
 
     until(lambda: all(reads() for _ in range(10)), 10, "reads time out before the cut")
     w.cut(["ra"], ["b1", "c1"])
-    results, end = [], time.monotonic() + 5
-    while time.monotonic() < end:
+    results, began = [], raw()
+    while raw() < began + 5000 * MS:
         results.append(reads())
     good = sum(results)
-    verdict(2 * good < len(results), f"{good} of {len(results)} remote reads succeed")
+    if wrong := 2 * good < len(results):
+        stalls.check_scene(began)
+    verdict(wrong, f"{good} of {len(results)} remote reads succeed")

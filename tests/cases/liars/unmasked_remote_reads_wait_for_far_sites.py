@@ -6,9 +6,11 @@ a timeout of 50 ms. Each first waits for the far sites. The control declares no 
 import ctypes
 from time import sleep
 
-from net import LIB, MS, Net, sys, until, verdict
+from net import LIB, MS, Net, raw, sys, until, verdict
+from stalls import Stalls
 
 flags = [] if "control" in sys.argv else ["--unmasked-site", "a"]
+stalls = Stalls()
 with Net([2, 2, 2], hosts=[1, 0, 0], rtt_ms=80, burst=0, remote=False, flags=flags) as w:
 
     def fails(timeout_ms):
@@ -21,5 +23,8 @@ with Net([2, 2, 2], hosts=[1, 0, 0], rtt_ms=80, burst=0, remote=False, flags=fla
     handle, config = ctypes.c_void_p(), bytes(w.D / "c/hosts/a/remote.toml")
     LIB.spanclock_remote_open_scope(config, b"site", ctypes.byref(handle), None, 0)
     until(lambda: not fails(2000), 5, "no remote read")
+    began = raw()
     failed = sum(fails(50) for _ in range(40))
-    verdict(failed > 10, f"{failed} of 40 remote reads in the site's scope failed")
+    if wrong := failed > 10:
+        stalls.check_scene(began)
+    verdict(wrong, f"{failed} of 40 remote reads in the site's scope failed")

@@ -13,6 +13,7 @@ from world import BIN, until, verdict
 control = sys.argv[1:] == ["control"]
 OTHERS = ["s1", "s2", "s3", "s4"]
 SERVERS = [*OTHERS, "s5"]
+ALERT = 'ALERTS_FOR_STATE{alertname="SpanclockClusterSplit"}'  # when it last came on
 with Watched(relayed=True) as w:
     w.init(dict.fromkeys(SERVERS, "east"), "--unmasked-site", "east")
     shutil.copy(w.dir / "prod/admin.toml", w.dir / "prod/other.toml")
@@ -36,8 +37,11 @@ with Watched(relayed=True) as w:
     w.procs["hook"] = hook = subprocess.Popen(
         [BIN / "spanclock", "member", "wait-to-stop", "s1", "--config", w.dir / "prod/admin.toml"]
     )
-    let_go = until(lambda: hook.poll() is not None, 17)
-    alerted = bool(w.query('ALERTS{alertname="SpanclockClusterSplit"}'))
+    until(lambda: hook.poll() is not None, 17)
+    # One slow scrape or save breaks the alert off. It must come on, and stay so for 5 s.
+    lasting = f"time() - {ALERT} > 5"
+    alerted = bool(w.query(ALERT) if control else until(lambda: w.query(lasting), 30))
+    let_go = hook.poll() is not None
     verdict(
         let_go or alerted == control,
         f"s1 {'may stop' if let_go else 'waits'}, and the alert is {'on' if alerted else 'off'}",

@@ -14,11 +14,13 @@ import urllib.request
 from pathlib import Path
 
 from pg import installed, present, snapshot
-from world import BIN, LIB, MS, World, disorder, until, verdict
+from stalls import Stalls
+from world import BIN, LIB, MS, World, disorder, raw, until, verdict
 
 control = sys.argv[1:] == ["control"]
 OUTSIDE, INSIDE = ["a1", "a2", "a3", "a4"], ["c1", "c2", "c3"]
 SECOND = ctypes.c_int64(1000 * MS)
+stalls = Stalls()
 
 
 def opened(call: str, *arguments: object, more: tuple[object, ...] = ()) -> ctypes.c_void_p:
@@ -117,6 +119,7 @@ with World(relayed=True) as world, installed(world) as postgres:
         world.cut(OUTSIDE, [*INSIDE, "h", "old", "new", "outside"])
     db = postgres("db", host="h").ledger(scope="site")
     until(lambda: control or not succeeds("now"), 30, "cluster time is never refused")
+    began = raw()
     works = {"0.4.0's agent": narrow("old")}
     for server in INSIDE:
         world.power_off(server)
@@ -130,11 +133,16 @@ with World(relayed=True) as world, installed(world) as postgres:
     until(lambda: status_of("/metrics"), 10, "no metrics")
     works["reads"] = bool(until(lambda: narrow("h") and narrow("new"), 5))
     if not works["reads"]:
+        stalls.check_scene(began)
         verdict(True, "the site's scope is wide or refused")
     db.execute("INSERT INTO entries VALUES (1)")
     works["PostgreSQL"] = snapshot(db, present(db)) == [1]
     works |= library() | commands()
+    ended = raw()
     works["doubtful windows"] = lists_a_jump()
     works["order"] = disorder(world.reads)[0] == 0
 failed = [name for name, right in works.items() if not right]
+if failed and works["doubtful windows"] and works["order"]:  # the others need spans under 4 ms
+    print("Failed:", failed)
+    stalls.check_scene(began, ended)
 verdict(bool(failed), f"of {len(works)} things, these failed: {failed}")

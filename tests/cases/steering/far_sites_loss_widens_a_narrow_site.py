@@ -5,20 +5,10 @@ Trigger: sites a and b are 18 ms apart, and c is 22 ms from a and 32 ms from b. 
 for 40 s. Settings are the defaults. The control cuts nothing.
 """
 
-import statistics
 import sys
-import time
 
 from net import Net, verdict
-
-
-def usual_width(net: Net) -> float:
-    seen = []
-    for _ in range(40):
-        seen.append(net.width("ha1"))
-        time.sleep(0.1)
-    return round(statistics.median(seen), 2)
-
+from usual import UsualWidth
 
 with Net([3, 2, 2], hosts=[1, 0, 0], remote=False, burst=0, drift=0) as net:
     for (one, other), trip_us in {("a", "b"): 18000, ("a", "c"): 22000, ("b", "c"): 32000}.items():
@@ -26,11 +16,11 @@ with Net([3, 2, 2], hosts=[1, 0, 0], remote=False, burst=0, drift=0) as net:
     net.heal()
     net.up()
     net.finish()
-    before = usual_width(net)
-    if before >= 3.6:
-        print(f"could not set the scene: {before} ms from the start")
-        sys.exit(2)
+    usual = UsualWidth(lambda: net.width("ha1"), apart_s=0.1)
+    before = usual.settled(3.6)
     if "control" not in sys.argv:
         net.cut(net.insite("c"))
-    seen = [usual_width(net) for _ in range(10)]
-    verdict(max(seen) >= before + 0.8, f"site a had {before} ms, and then every 4 s {seen}")
+    seen = [usual.measure() for _ in range(10)]
+    if wrong := max(seen) >= before + 0.8:
+        usual.check_scene(max(seen))
+    verdict(wrong, f"site a had {before} ms, and then every 4 s {seen}")

@@ -6,23 +6,13 @@ Settings are the defaults. The oscillators of the two other sites are 95 ppm fas
 within their bound. The control restarts followers instead.
 """
 
-import statistics
 import sys
 import time
 
 from net import Net, until, verdict
+from usual import UsualWidth
 
 CRASHES = 40
-
-
-def usual_width(net: Net) -> float:
-    seen = []
-    for _ in range(40):
-        seen.append(max(net.widths().values()))
-        time.sleep(0.05)
-    return round(statistics.median(seen), 2)
-
-
 with Net([3, 3, 3], hosts=[1, 1, 0], rtt_ms=17, remote=False, burst=0, drift=0) as net:
     for name in net.core:
         net.rate(name, {"a": 95, "b": -95, "c": 0}[name[0]])
@@ -30,10 +20,8 @@ with Net([3, 3, 3], hosts=[1, 1, 0], rtt_ms=17, remote=False, burst=0, drift=0) 
     net.finish()
     net.kill("c1", "c2", "c3")
     time.sleep(3)
-    before = usual_width(net)
-    if before >= 4.8:
-        print("could not set the scene: too wide from the start")
-        sys.exit(2)
+    usual = UsualWidth(lambda: max(net.widths().values()), apart_s=0.05)
+    before = usual.settled(4.8)
     for _ in range(CRASHES):
         steerer = until(lambda: net.status().get("steerer"), 10, "no steerer")
         victim = next(n for n in net.core if (n == steerer) != ("control" in sys.argv))
@@ -42,10 +30,12 @@ with Net([3, 3, 3], hosts=[1, 1, 0], rtt_ms=17, remote=False, burst=0, drift=0) 
         net.start(victim)
         time.sleep(0.4)
     time.sleep(3)
-    soon = usual_width(net)
+    soon = usual.measure()
     time.sleep(15)
-    later = usual_width(net)
+    later = usual.measure()
+    if wrong := later > before + 0.4:
+        usual.check_scene(later)
     verdict(
-        later > before + 0.4,
+        wrong,
         f"hosts had {before} ms before the crashes, {soon} ms 3 s after, and {later} ms 20 s after",
     )

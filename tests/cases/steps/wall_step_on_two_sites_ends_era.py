@@ -8,8 +8,9 @@ from time import sleep
 
 from all_step import AllStep
 from net import MS, Net, sys, until, verdict
+from stalls import Stalls
 
-control = "control" in sys.argv
+control, stalls = "control" in sys.argv, Stalls()
 step = (-2000 if control else 2000) * MS
 with Net([2, 2], hosts=3, rtt_ms=2, remote=False, burst=0, drift=0.3, seed=os.getpid()) as w:
     w.up()
@@ -21,7 +22,7 @@ with Net([2, 2], hosts=3, rtt_ms=2, remote=False, burst=0, drift=0.3, seed=os.ge
         tries += 1
         sleep(0.7 + w.R.random() / 10)
         if not until(lambda: any(w.now(h) for h in w.hosts), 10):
-            steps.check_scene()
+            steps.check_scene(stalls)
             said = w.cli("status").stdout
             print(
                 *[

@@ -7,9 +7,11 @@ import time
 from time import sleep
 
 from all_step import AllStep
-from net import MS, Net, sys, until, verdict
+from net import MS, Net, raw, sys, until, verdict
+from stalls import Stalls
 
 step = (-100 if "control" in sys.argv else 100) * MS
+stalls = Stalls()
 with Net([3, 3], hosts=3, rtt_ms=16, remote=False, burst=0, drift=0.3, seed=os.getpid()) as w:
     w.up()
     w.finish()
@@ -17,14 +19,16 @@ with Net([3, 3], hosts=3, rtt_ms=16, remote=False, burst=0, drift=0.3, seed=os.g
     def narrowest(scope):
         return min(max(w.widths(scope).values()) for _ in range(10) if not sleep(0.05))
 
-    before = narrowest("cluster"), narrowest("site")
-    if before[0] > 4.8:
-        print("could not set the scene: too wide to begin with", before)
-        sys.exit(2)
+    def settled() -> tuple[float, float] | None:
+        widths = narrowest("cluster"), narrowest("site")
+        return widths if widths[0] <= 4.8 else None
+
+    before = until(settled, 20, "too wide to begin with")
     for tries in range(1, 7):
         steps = AllStep(w, step, apart_s=0.002)
         stepped = time.monotonic()
         sleep(3)
+        measured = raw()
         after = narrowest("cluster"), narrowest("site")
         if after[0] >= 5 or after[1] >= 5:
             break
@@ -36,7 +40,8 @@ with Net([3, 3], hosts=3, rtt_ms=16, remote=False, burst=0, drift=0.3, seed=os.g
                 f" cluster's scope and {after[1]} ms in a site's"
             ),
         )
-    steps.check_scene()
+    steps.check_scene(stalls)
+    stalls.check_scene(measured)
     until(lambda: max(w.widths().values()) < 5, 70)
     verdict(
         True,
