@@ -19,7 +19,6 @@ clocks and the same packets. Whatever they do in the first, they do in the secon
 | An era begins below old stamps, after a restore. | The disks are the last ones written. | They are copies, and the eras since then led the date by more, or went by a clock that is now silent or set back. No finite lead covers every such run. |
 | A false `found` or `--no-host-survived`. | No host survived. | One did, and is cut off. |
 | Copies of the servers ran elsewhere, [and no host of theirs is heard](bugs/eras/originals-go-on-unheard-by-hosts.md). | The processes were only stopped. | Copies steered meanwhile. The notes and the counters are the same. |
-| The wall clock is slewed fast both ways between two samples. | It ran evenly. | It gained and lost as much. Samples and packet stamps are all that a process has of it. |
 
 Three more cost width or an outage, or only doubt:
 

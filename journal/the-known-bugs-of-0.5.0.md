@@ -39,7 +39,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K33 | Reads are out of order after a freeze of 3 ms. | open | `frozen-peers-wall-clocks-set-late` |
 | K34 | Reads are out of order after a freeze of 3 ms. | open | `site-frozen-and-no-wall-clock-set` |
 | K35 | Any host is wrong by the length of a freeze. | open | `two-sites-and-a-host-frozen-together` |
-| K36 | One sync is wrong by the smaller correction. | open, with no case | packet-stamps.md; it has only a unit test |
+| K36 | One sync is wrong by the smaller correction. | fixed | bugs/steps/slews-that-cancel-misplace-a-stamp.md |
 | K37 | A reader of ClockBound's segments is wrong by the size of a step, a fast slew or a suspend. | open | `segments_miss_a_step_after_a_kill` |
 | K38 | An epoch is reused, or falls. | open, with no case | no attempt yet |
 | K39 | A reference's interval misses UTC. | partly fixed | what is left: `pulses_locked_to_a_wide_receiver_miss_utc` |

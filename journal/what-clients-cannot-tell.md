@@ -16,8 +16,7 @@ Some could be traded for something else:
 
 - **Segments** could say "unknown" at an orderly stop. That was so once, and [their readers exit on it](files-and-interfaces-that-fail.md). It would not help after a kill.
   [The library](../docs/integrations.md#clockbounds-library) has none of these exposures.
-- **Packet stamps** could always allow for the kernel's fastest slew. That [loses up to 1.6 ms](packet-stamps.md) for a packet that waits 8 ms, where today's rule loses
-  8 µs. It would cost most under load, when widths are nearest their limit. It was not built.
+- **Packet stamps** now always allow for the kernel's fastest slew, at [a cost in width](bugs/steps/slews-that-cancel-misplace-a-stamp.md).
 - **An error's text** could be held back under early release. But a query's rows go out before its transaction ends too, so clients must wait for "ready" either way.
 
 Others lie outside what the extension sees. A query that doesn't call `read_at` never tells it the time, `postgres_fdw` and `dblink` commit on connections of their own, and a

@@ -45,12 +45,11 @@ Duration any_length(Random& random) {
   return Duration{1 + random.below(uint64_t{1} << (8 + random.below(20)))};  // up to 134 ms
 }
 
-// Between two samples: steps either way, gentle slews either way, and hard slews in `direction`.
-void disturb(Model& model, Random& random, int direction, std::vector<Model::Packet>& packets) {
+// Between two samples: steps, and gentle and hard slews, each either way.
+void disturb(Model& model, Random& random, std::vector<Model::Packet>& packets) {
   for (uint64_t pieces = 1 + random.below(4); pieces > 0; --pieces) {
-    const int64_t gentle = random.below(2) == 0 ? 1000 : -1000;
-    const int hard = direction * std::array{1500, 83'333, 100'000, 225'000}[random.below(4)];
-    model.pass(any_length(random), random.below(2) == 0 ? gentle : hard);
+    const int64_t slew = std::array{0, 1000, 1500, 83'333, 100'000, 225'000}[random.below(6)];
+    model.pass(any_length(random), random.below(2) == 0 ? slew : -slew);
     if (random.below(30) == 0) model.step(any_length(random) * (random.below(2) == 0 ? 1 : -1));
     packets.push_back(model.packet());
   }
@@ -63,17 +62,9 @@ TEST(WallHistory, NoStepOrSlewMakesAStampTooGood) {
     Model model;
     WallHistory history;
     std::vector<Model::Packet> waiting;
-    // After a hard slew a history assumes more, so some runs have none, and some let that wear off.
-    int direction = seed % 3 == 0 ? 0 : 1;
-    const Duration turn = seed % 3 == 1 ? Duration{65s} : 600us;
     for (int round = 0; round < 400; ++round) {
-      disturb(model, random, direction, waiting);
+      disturb(model, random, waiting);
       model.sample(history);
-      if (random.below(8) == 0) {  // a turn, with a sample that is kept on either side
-        model.pass(turn, 0);
-        model.sample(history);
-        direction = -direction;
-      }
       for (const Model::Packet& packet : waiting) {
         ASSERT_GE(history.no_earlier(packet.stamp), packet.counter) << "seed " << seed;
         ++placed;
@@ -96,47 +87,25 @@ Duration loss(Duration gap, Duration wait, int64_t slew_ppm) {
   return history.no_earlier(packet.stamp) - packet.counter;
 }
 
-TEST(WallHistory, AWaitInAQueueCostsLittle) {
-  EXPECT_LT(loss(100us, 8ms, 20), 9us);
-  EXPECT_LT(loss(1ms, 50us, 20), 1100ns);
+TEST(WallHistory, AWaitInAQueueCostsAThirdOfTheWayToTheNearerSampleAtMost) {
+  EXPECT_LT(loss(100us, 8ms, 20), 34us);
+  EXPECT_LT(loss(1ms, 50us, 20), 10'100ns);
   EXPECT_LT(loss(100ms, 20us, 20), 4100ns);
   EXPECT_LT(loss(100us, 8ms, 83'333), 50us);
   EXPECT_LT(loss(100us, 8ms, -83'333), 50us);
 }
 
-// How late a packet is placed that came between two slews of a millisecond each.
-Duration loss_in_zigzag(Model& model, WallHistory& history, int64_t first_ppm, int64_t second_ppm) {
-  model.sample(history);
-  model.pass(1ms, first_ppm);
-  const Model::Packet packet = model.packet();
-  model.pass(1ms, second_ppm);
-  model.sample(history);
-  return history.no_earlier(packet.stamp) - packet.counter;
-}
-
-TEST(WallHistory, AZigzagIsCoveredUnlessItCancelsOutAndComesUnannounced) {
-  for (const int64_t ppm : {-83'333, 83'333}) {
+TEST(WallHistory, SlewsThatCancelOutBetweenTwoSamplesMakeNoStampTooGood) {
+  for (const int64_t ppm : {-100'000, 100'000}) {
     Model model;
     WallHistory history;
-    EXPECT_GE(loss_in_zigzag(model, history, ppm, -ppm / 2), 0ns);
-    model.pass(60s, 0);
-    EXPECT_GE(loss_in_zigzag(model, history, ppm, -ppm), 0ns);
-    model.pass(5s, 0);
-    EXPECT_LT(loss_in_zigzag(model, history, 0, 0), 2us);
+    model.sample(history);
+    model.pass(1ms, ppm);
+    const Model::Packet packet = model.packet();
+    model.pass(1ms, -ppm);
+    model.sample(history);
+    EXPECT_GE(history.no_earlier(packet.stamp), packet.counter);
   }
-}
-
-// This one is outside the assumption, and the worst of it.
-TEST(WallHistory, AZigzagErrsByNoMoreThanItsOwnSize) {
-  Model model;
-  WallHistory history;
-  model.sample(history);
-  model.pass(1ms, -100'000);
-  const Model::Packet packet = model.packet();
-  model.pass(1ms, 100'000);
-  model.sample(history);
-  EXPECT_LT(history.no_earlier(packet.stamp), packet.counter);
-  EXPECT_GE(history.no_earlier(packet.stamp), packet.counter - 100us);
 }
 
 }  // namespace
