@@ -29,7 +29,9 @@ If a core lost over a tenth of the time in question, the case sets no scene, and
 | --- | --- | --- |
 | `unmasked_remote_reads_wait_for_far_sites` | [A bug](bugs/liars/slow-second-server-makes-a-remote-read-wait.md): a stall of 10 ms failed a read that had 50. | Fixed. It also asks about stalls. |
 | `timeouts_restart_the_canvass` | A read needs 16 of its 35 ms. With five cases on two cores, 77 of 141 timed out. | It asks about stalls. |
-| `cut_off_site_goes_on` | Spans were over 2 ms in two runs of three in which cores stalled for 30% of the time, and in none of three at 9 to 15%. | The same, unless order or the doubtful windows fail. |
+| `cut_off_site_goes_on` | Spans were over 2 ms in two runs of three in which cores stalled for 30% of the time, and in none of three at 9 to 15%. | The same, unless an answer is wrong or a refusal is missing. |
+| the same | With three on two cores, the relay's thread waited for a core 75% of the time, and round trips took 7 to 24 ms. Four runs of eight failed or set no scene. | The kit's threads have the highest priority there. |
+| the same | Its one remote read is rightly refused if a stall puts the replies 8 ms apart: 9 of 245 were, on busy cores. | A read that was too wide during a stall doesn't count, and a new handle reads. |
 | both `wall_step_on_two_sites` | A server that waits to run lengthens a round trip. | Stalls count towards the promise's 80 ms. |
 | both `takeovers_add_up` cases, and `far_sites_loss_widens_a_narrow_site` | On a busy machine they often began too wide, and they judge a growth of 0.4 or 0.8 ms. | They wait up to 20 s for the first width, and ask about stalls. |
 | `split_lets_a_second_server_stop` | Not found: ten starved runs passed. It looked at the alert once, and a slow scrape, query or save would each hide that. | The alert must stay on for 5 s, within 30 more. |

@@ -33,10 +33,12 @@ class Stalls:
                 lost[core] += max(min(woke, end) - max(due, start), 0)
         return max(lost.values(), default=0)
 
+    def share(self, start: int, end: int) -> float:
+        return self.worst(start, end) / (end - start)
+
     def check_scene(self, start: int, end: int = 0) -> None:
         """Exits 2 if a core has lost over a tenth of that time, which by default ends now."""
-        end = end or raw()
-        if (share := self.worst(start, end) / (end - start)) > 0.1:
+        if (share := self.share(start, end or raw())) > 0.1:
             print(f"could not set the scene: a core was stalled for {share:.0%} of the time")
             sys.exit(2)
 

@@ -20,6 +20,7 @@ from world import BIN, LIB, MS, World, disorder, raw, until, verdict
 control = sys.argv[1:] == ["control"]
 OUTSIDE, INSIDE = ["a1", "a2", "a3", "a4"], ["c1", "c2", "c3"]
 SECOND = ctypes.c_int64(1000 * MS)
+TOO_WIDE = 2
 stalls = Stalls()
 
 
@@ -50,19 +51,26 @@ def succeeds(*words: str, host: str = "h") -> bool:
     return bool(world.cli(*words, "--page", page(host)).returncode == 0)
 
 
+def first_remote_read() -> list[int]:
+    """Its status, or nothing if a stall spoilt it: replies 8 ms apart make a span too wide."""
+    config = bytes(world.dir / "prod/hosts/c/agent.toml")
+    remote = opened("spanclock_remote_open_scope", config, b"site", more=(None, ctypes.c_uint64()))
+    start, span = raw(), (ctypes.c_int64 * 2)()
+    status = LIB.spanclock_remote_now(remote, ctypes.c_int64(5000 * MS), span)
+    return [] if status == TOO_WIDE and stalls.worst(start, raw()) else [status]
+
+
 def library() -> dict[str, bool]:
     clock, words = world.handles["h"], (ctypes.c_int64 * 8)()
     present = ctypes.c_int64((world.now("h") or (0, 0))[1])
     queue, taken = opened("spanclock_queue_open", clock), ctypes.c_size_t()
     LIB.spanclock_queue_push(queue, present, ctypes.c_uint64(7))
     LIB.spanclock_queue_take(queue, words, ctypes.c_size_t(1), SECOND, ctypes.byref(taken))
-    config = bytes(world.dir / "prod/hosts/c/agent.toml")
-    remote = opened("spanclock_remote_open_scope", config, b"site", more=(None, ctypes.c_uint64()))
     return {
         "the queue": taken.value == 1,
         "ids": LIB.spanclock_next_id(clock, words) == 0,
         "commit waits": LIB.spanclock_wait_past(clock, present, SECOND) == 0,
-        "remote reads": LIB.spanclock_remote_now(remote, ctypes.c_int64(5000 * MS), words) == 0,
+        "remote reads": until(first_remote_read, 10, "stalls spoil each remote read") == [0],
     }
 
 
@@ -108,6 +116,8 @@ def lists_a_jump() -> bool:
 
 
 with World(relayed=True) as world, installed(world) as postgres:
+    for thread in world.threads:  # the relay stands for a LAN, which doesn't queue for a core
+        os.setpriority(os.PRIO_PROCESS, thread.native_id, -20)
     world.software_clocks()
     world.init({name: name[0] for name in OUTSIDE + INSIDE}, "--feature-level", 4, "--refuse-ms", 4)
     world.start(*OUTSIDE, *INSIDE)
@@ -133,7 +143,8 @@ with World(relayed=True) as world, installed(world) as postgres:
     until(lambda: status_of("/metrics"), 10, "no metrics")
     works["reads"] = bool(until(lambda: narrow("h") and narrow("new"), 5))
     if not works["reads"]:
-        stalls.check_scene(began)
+        if disorder(world.reads)[0] == 0:
+            stalls.check_scene(began)
         verdict(True, "the site's scope is wide or refused")
     db.execute("INSERT INTO entries VALUES (1)")
     works["PostgreSQL"] = snapshot(db, present(db)) == [1]
@@ -142,7 +153,9 @@ with World(relayed=True) as world, installed(world) as postgres:
     works["doubtful windows"] = lists_a_jump()
     works["order"] = disorder(world.reads)[0] == 0
 failed = [name for name, right in works.items() if not right]
-if failed and works["doubtful windows"] and works["order"]:  # the others need spans under 4 ms
+refusals = {"the refusal of cluster time", "readiness in all scopes"}
+answers = {"order", "doubtful windows", "PostgreSQL", *refusals}
+if failed and answers.isdisjoint(failed):  # the others need only spans under 4 ms
     print("Failed:", failed)
     stalls.check_scene(began, ended)
 verdict(bool(failed), f"of {len(works)} things, these failed: {failed}")

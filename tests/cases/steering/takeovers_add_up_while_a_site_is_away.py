@@ -34,7 +34,7 @@ with Net([3, 3, 3], hosts=[1, 1, 0], rtt_ms=17, remote=False, burst=0, drift=0) 
     time.sleep(15)
     later = usual.measure()
     if wrong := later > before + 0.4:
-        usual.check_scene(later)
+        usual.check_scene(last=1, limit=before + 0.4)
     verdict(
         wrong,
         f"hosts had {before} ms before the crashes, {soon} ms 3 s after, and {later} ms 20 s after",
