@@ -155,9 +155,7 @@ static bool was_always_empty(Oid id) {
   return is_untouched;
 }
 
-/* Before version 4, any role with the rights can change them, and that doesn't load this library.
- */
-static bool may_have_lost_gaps(void) {
+bool may_have_lost_gaps(void) {
   static const AclMode kChanges = ACL_INSERT | ACL_UPDATE | ACL_DELETE | ACL_TRUNCATE;
   const Oid gaps = lock_table(kGaps, AccessShareLock);
   if (was_always_empty(gaps)) return false;

@@ -26,6 +26,10 @@ void delete_first_gap_after(int64 after_ns);
  */
 void end_open_gaps(void);
 
+/* Before version 4, any role with the rights can change them, and that doesn't load this library.
+ * This says whether there is such a role, and there may have been a gap. */
+bool may_have_lost_gaps(void);
+
 void refuse_time_in_gap(int64 at_ns);
 
 /* The snapshots of all earlier times were discarded. It is 0 if none were. */

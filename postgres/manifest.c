@@ -154,8 +154,6 @@ static const char* difference_in(Entry* ledger, Snapshot snapshot) {
   Tally tally = {0};
   for (int i = 0; i < list_length(parts); ++i)
     tally_rows(list_nth_oid(parts, i), columns, snapshot, &tally);
-  /* A publisher has sent more. The takeover's gap will cover the whole past. */
-  if (tally.rows > ledger->value && may_lack_published_commits()) return NULL;
   if (tally.rows != ledger->value)
     return psprintf("\"%s\" has " INT64_FORMAT " rows, and the original had " INT64_FORMAT ".",
                     name, tally.rows, ledger->value);
@@ -183,9 +181,10 @@ int64 restored_up_to(Snapshot snapshot) {
 }
 
 void compare_ledgers_now(void) {
-  if (has_manifest() && !read_entries("matched", SnapshotSelf) &&
-      restored_up_to(SnapshotSelf) != kPartlyRestored)
-    add_manifest_entry(0, 0, "dump,matched");
+  if (!has_manifest() || read_entries("matched", SnapshotSelf)) return;
+  PushActiveSnapshot(GetTransactionSnapshot()); /* a commit has none, and long values need one */
+  if (restored_up_to(SnapshotSelf) != kPartlyRestored) add_manifest_entry(0, 0, "dump,matched");
+  PopActiveSnapshot();
 }
 
 void republish(void) {

@@ -261,6 +261,28 @@ class Logical(LedgerCase):
         copy.execute("CALL spanclock.reopen_last_promotion()")
         self.assertEqual(snapshot(copy, at_ns), [0, 1, 2])
 
+    def test_a_seed_is_compared_with_its_dump_before_more_rows_come(self) -> None:
+        self.db.execute("""ALTER TABLE entries ADD note text;
+            CREATE TRIGGER sums_all_columns BEFORE INSERT ON entries FOR EACH ROW WHEN (false)
+              EXECUTE FUNCTION suppress_redundant_updates_trigger();
+            INSERT INTO entries (amount, note)
+              SELECT 1, string_agg(md5(n::text), '') FROM generate_series(1, 1000) n;
+            CREATE PUBLICATION p FOR TABLE entries, spanclock.commits""")
+        at_ns = latest(self.db)
+        for amount, name in enumerate(("sound_seed", "changed_seed"), start=1):
+            self.db.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [name])
+            copy = self.create_database(name)
+            self.psql(name, self.dump().replace("FROM stdin;\n1\t", f"FROM stdin;\n{amount}\t"))
+            copy.execute(f"""CREATE SUBSCRIPTION {name} CONNECTION
+                '{self.server.conninfo(self.name)}' PUBLICATION p
+                WITH (create_slot = false, copy_data = false)""")
+            self.db.execute("INSERT INTO entries VALUES (%s)", [10 * amount])
+            wait_until(lambda: stamps(copy).get(10 * amount), "the row")
+            copy.execute(f"DROP SUBSCRIPTION {name}")
+            copy.execute("CALL spanclock.reopen_last_promotion()")
+        self.assertEqual(snapshot(self.connect("sound_seed"), at_ns), [1])
+        self.assertRaises(errors.SnapshotTooOld, snapshot, self.connect("changed_seed"), at_ns)
+
     def test_a_seeded_subscriber_may_commit_before_it_subscribes(self) -> None:
         self.db.execute("INSERT INTO entries VALUES (1)")
         self.db.execute("CREATE PUBLICATION p FOR TABLE entries, spanclock.commits")

@@ -1,7 +1,11 @@
 # A seeded subscriber hid rows that its restore had changed
 
-Found by the tester of the fixes to PostgreSQL and UTC, a model. Open, with no fix tried.
+Found by the tester of the fixes to PostgreSQL and UTC, a model. The publisher showed [9], and its reopened subscriber [8].
 
-**Cause.** Once the publisher has sent a row, `difference_in` skips the checksum. An untried rule is to compare when the subscription is made.
+**Cause.** The ledgers were compared with the dump at the takeover. By then the publisher had sent more rows, so `difference_in` skipped the checksum.
 
-**Test.** The open case `seeded_subscriber_hides_changed_rows`.
+**Fix.** They are compared as the subscription commits, before any row can come. If they match, the manifest notes it. The exception for more rows is deleted.
+
+**Cost.** That commit reads every ledger, and so does each later `ALTER SUBSCRIPTION` while they differ. A subscriber that gets a publisher's rows before all of the dump's, or before it subscribes to the stamps, warns and refuses its past.
+
+**Tests.** The case `seeded_subscriber_hides_changed_rows`, and `test_a_seed_is_compared_with_its_dump_before_more_rows_come`.

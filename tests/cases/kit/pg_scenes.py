@@ -36,6 +36,14 @@ def commit_and_show(db, amount):
     return (at := present(db)), snapshot(db, at)
 
 
+def prepare_entry(db: psycopg.Connection, amount: int) -> int:
+    """Leaves the prepared transaction 'slow', and gives its stamp."""
+    db.execute(f"BEGIN; INSERT INTO entries VALUES ({amount})")
+    at = int(one(db, "CALL spanclock.propose()"))
+    db.execute(f"CALL spanclock.commit_at({at}); PREPARE TRANSACTION 'slow'")
+    return at
+
+
 def standby_that_misses_a_commit(server, primary):
     """Gives the standby, which is down, a time whose snapshot it lacks, and that snapshot."""
     db = primary.ledger()

@@ -11,7 +11,7 @@ from world import verdict
 
 with databases() as (world, server):
     original = server("a")
-    db = original.ledger(version=3)
+    db = original.ledger(version=2 if "two" in sys.argv else 3)
     at, shown = commit_and_show(db, 10)
     db.execute("CREATE USER clerk IN ROLE pg_write_all_data")
     with db.transaction():
@@ -23,7 +23,7 @@ with databases() as (world, server):
         "DELETE FROM spanclock.gaps"
     )
     there = answer(db, at)
-    if sys.argv[1:] == ["control"]:
+    if "control" in sys.argv:
         db.execute("ALTER EXTENSION spanclock UPDATE")
     else:
         db = restore(dump(original.dsn), server("b"))

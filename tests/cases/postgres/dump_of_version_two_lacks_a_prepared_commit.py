@@ -4,15 +4,13 @@ with a higher stamp has committed. In the control it is at version 3."""
 
 import sys
 
-from pg import REFUSAL, answer, databases, one, snapshot
-from pg_scenes import dump, restore
+from pg import REFUSAL, answer, databases, snapshot
+from pg_scenes import dump, prepare_entry, restore
 from world import verdict
 
 with databases() as (world, server):
     db = (old := server("a")).ledger(version=3 if sys.argv[1:] == ["control"] else 2)
-    db.execute("BEGIN; INSERT INTO entries VALUES (10)")
-    at = one(db, "CALL spanclock.propose()")
-    db.execute(f"CALL spanclock.commit_at({at}); PREPARE TRANSACTION 'slow'")
+    at = prepare_entry(db, 10)
     db.execute("INSERT INTO entries VALUES (20)")
     archive = dump(old.dsn)
     db.execute("COMMIT PREPARED 'slow'")

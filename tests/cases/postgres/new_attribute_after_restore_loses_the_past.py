@@ -14,9 +14,13 @@ with databases() as (world, server):
     old.connect().execute("CREATE TYPE address AS (town text)")
     db = old.ledger("(amount int, payee address, fee int GENERATED ALWAYS AS (amount / 10) STORED)")
     db.execute("INSERT INTO entries VALUES (10, ROW('Bern'))")
+    if "trigger" in sys.argv:
+        db.execute("""CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS
+              'BEGIN RETURN NEW; END';
+            CREATE TRIGGER pass BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION pass()""")
     before = snapshot(db, at := present(db))
     db = restore(dump(old.dsn), new)
-    if sys.argv[1:] == ["control"]:
+    if "control" in sys.argv:
         present(db)
     db.execute("ALTER TYPE address ADD ATTRIBUTE country text")
     after = answer(db, at)
