@@ -63,6 +63,8 @@ It ran what the first table names. It did not run the planted bugs.
 
 ### Weaker without need
 
+The checker then landed these strict forms, for another model to read. The second is the new case `trust_wall_clocks_without_a_seen_file`.
+
 | file | what was lost | strict form |
 | --- | --- | --- |
 | `eras/backup_misses_longer_takeover` | `admin.toml.seen` now makes its second word fail, so it never plays `--trust-wall-clocks` on the backup, which was its bug. It waits 100 s, not 30. | The file of 0.5.0, with `admin.toml.seen` deleted at the restore: right in 20 runs of 20. |
@@ -115,3 +117,16 @@ It ran what the first table names. It did not run the planted bugs.
 | planted `wall-step-left-unsaved`, `remote-read-believes-one-server` | The same faults, caught by other tests. The first has a unit test in place of a scenario. |
 | the other planted bugs | New anchors or names of tests. Two need a second edit, and two went with follow-ups. |
 | the other tests | New tests and signatures, or as the earlier checks say. `stored.py` goes on where it used to return. |
+
+### What landed after that
+
+The same model read each of these, and ran none.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 0d968846 | Eight cases set no scene if a width or a timeout fails while a core is stalled. | **Looser on a busy machine,** where they are played again alone, and must then end right. No limit changed. Stalls also excused a wrong snapshot in `cut_off_site_goes_on`, and unstalled periods in `far_sites_loss_widens_a_narrow_site`. 0709b83c mended both. |
+| | Four cases wait up to 20 s for their first width. Hang guards are longer, and more cores are reserved. | No verdict changes. |
+| | `split_lets_a_second_server_stop` wants 5 s of the alert within 30 s more, in place of one look. | Looser in time for the alert, and stricter for the hook, which must hold out meanwhile. |
+| 0709b83c | `cut_off_site_goes_on` repeats a remote read that was too wide during a stall, for up to 10 s. | **Looser** by that. Any other failure of it counts. |
+| 002c966f | `WallHistory` tests slew both ways between samples, and allow a loss of 34 and 10 µs for 9 and 1. | Stricter for safety. **Looser for width,** which is [the fix's cost](bugs/steps/slews-that-cancel-misplace-a-stamp.md). Its planted bug has a new anchor. |
+| 45d6f590 | Three cases of `postgres` gain a variant or share code. Two leave `open.toml`, and four new ones join it. | As strict. |

@@ -118,6 +118,9 @@ TEST_P(Seeds, FailOnlyByOpenBugs) {
 INSTANTIATE_TEST_SUITE_P(Swarm, Seeds,
                          testing::Combine(testing::Values(kDatedErasLevel, kOwnScopesLevel),
                                           testing::Range<uint64_t>(1, 300, 50)));
+INSTANTIATE_TEST_SUITE_P(OwnScopesSwarm, Seeds,
+                         testing::Combine(testing::Values(kOwnScopesLevel),
+                                          testing::Range<uint64_t>(301, 400, 50)));
 
 }  // namespace
 }  // namespace sc::lab

@@ -2,7 +2,6 @@
 that an operator's word began (docs/guarantees.md).
 Trigger: after the backup, takeover_ms is raised to 5000, which lengthens the holds of the missed
 era. refuse_ms is 3, to shorten the waits. The control leaves takeover_ms alone."""
-import signal
 import sys
 import time
 
@@ -13,7 +12,7 @@ AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 with World() as w:
 
     def lead(what):
-        until(lambda: all(w.now(h) for h in H), 100, "the hosts don't read")
+        until(lambda: all(w.now(h) for h in H), 30, "the hosts don't read")
         time.sleep(1)
         span = until(lambda: w.now("h1"), 5, "h1 doesn't read")
         print(f"{what}: stamps lead the date by {span[0] / 1e9 - time.time():.1f} s", flush=True)
@@ -25,11 +24,8 @@ with World() as w:
 
     def word():
         said = w.admin("recover", *AT_ONCE)
-        if "old copies" in said.stderr:
-            said = w.admin("recover", "--no-host-survived", "--yes")
         return said.returncode == 0
 
-    signal.alarm(220)
     w.software_clocks()
     w.init(dict.fromkeys(S, "east"), "--refuse-ms", 3)
     power_on()
@@ -42,6 +38,8 @@ with World() as w:
         w.power_off(*S, *H)
         for s in disks:
             w.state(s).write_bytes(disks[s])
+        if disks:  # that file would show the missed era, and the word would be refused
+            (w.dir / "prod/admin.toml.seen").unlink()
         power_on()
         until(lambda: w.status().get("steerer"), 40, "no steerer")
         until(word, 40, "recover fails")

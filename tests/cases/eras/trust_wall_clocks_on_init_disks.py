@@ -8,7 +8,7 @@ import time
 
 from world import World, disorder, until, verdict
 
-control = sys.argv[1:] == ["control"]
+control, unseen = "control" in sys.argv, "unseen" in sys.argv
 S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
 AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 with World() as w:
@@ -52,6 +52,8 @@ with World() as w:
     w.power_off(*S, *H)
     for s in S:
         w.state(s).write_bytes(backup[s])
+    if unseen:
+        (w.dir / "prod/admin.toml.seen").unlink()
     w.start(*S)
     hosts()
     steerer()
@@ -66,7 +68,7 @@ with World() as w:
     time.sleep(1)
     count, worst = disorder(w.reads)
     verdict(
-        done.returncode != (0 if control else 1) or count,
+        done.returncode != (0 if control or unseen else 1) or count,
         (
             f"--trust-wall-clocks on restored disks: exit {done.returncode}; "
             f"{count} of {len(w.reads)} reads lie below earlier ones, by up to {worst / 1000:.1f} s"
