@@ -26,6 +26,7 @@ typedef struct {
   int64 highest_snapshot_ns;
   int64 used_after; /* a place in the WAL */
   int64 used_ns;    /* the time of a use, or 0 before the first */
+  int64 database;   /* the id of the one whose files those are */
 } Instance;
 
 static struct statx inode_of(const char* path) {
@@ -51,7 +52,7 @@ static int64 own_files(void) {
 }
 
 static Instance read_instance(void) {
-  Instance instance = {own_files(), PG_INT64_MAX, PG_INT64_MAX, kNoNotes};
+  Instance instance = {own_files(), PG_INT64_MAX, PG_INT64_MAX, kNoNotes, MyDatabaseId};
   read_fields(kInstance, &instance, sizeof instance);
   return instance;
 }
@@ -67,6 +68,8 @@ bool is_copy(void) {
   return !is_adopted;
 }
 
+bool is_copy_of_template(void) { return read_instance().database != MyDatabaseId; }
+
 static void note_use_after(int64 checkpoint) {
   if (read_instance().used_after < checkpoint)
     raise_field(kInstance, offsetof(Instance, used_after), checkpoint);
@@ -74,6 +77,7 @@ static void note_use_after(int64 checkpoint) {
 
 void adopt_files(void) {
   set_field(kInstance, offsetof(Instance, files), own_files());
+  set_field(kInstance, offsetof(Instance, database), MyDatabaseId);
   note_use_after((int64)GetRedoRecPtr());
 }
 

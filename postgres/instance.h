@@ -10,6 +10,9 @@
  * folder was. The original may have gone on since. A copy of the whole disk doesn't show.
  * Before version 4, only a base backup does. */
 bool is_copy(void);
+/* Whether it was last used as another database. This shows even where all files are other ones, as
+ * on a standby. */
+bool is_copy_of_template(void);
 void adopt_files(void);
 
 /* A copy that has not used the clock leaves no trace in its own copies. So a standby knows that

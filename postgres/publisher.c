@@ -13,21 +13,20 @@
 #include "tables.h"
 
 /* Such a connection has an empty search_path, so the query runs no user's code. */
-static bool leads_to(const Subscription* subscription, int64 database) {
+static bool holds_at_publisher(const Subscription* subscription, const char* condition) {
   const char* query = psprintf(
-      "SELECT oid FROM pg_database, pg_control_system() WHERE datname = current_database() "
-      "AND (system_identifier # oid::bigint) = '" INT64_FORMAT "'",
-      database);
+      "SELECT oid FROM pg_database, pg_control_system() WHERE datname = current_database() AND %s",
+      condition);
   load_file("libpqwalreceiver", false);
   WalReceiverConn* publisher =
       walrcv_connect(subscription->conninfo, true, subscription->name, &(char*){NULL});
   if (!publisher) return false;
-  volatile bool is_same = false;
+  volatile bool holds = false;
   PG_TRY();
   {
     WalRcvExecResult* result = walrcv_exec(publisher, query, 1, (Oid[]){OIDOID});
-    is_same = result->status == WALRCV_OK_TUPLES && result->tuplestore &&
-              tuplestore_tuple_count(result->tuplestore) > 0;
+    holds = result->status == WALRCV_OK_TUPLES && result->tuplestore &&
+            tuplestore_tuple_count(result->tuplestore) > 0;
     walrcv_clear_result(result);
   }
   PG_FINALLY();
@@ -35,12 +34,12 @@ static bool leads_to(const Subscription* subscription, int64 database) {
     walrcv_disconnect(publisher);
   }
   PG_END_TRY();
-  return is_same;
+  return holds;
 }
 
 /* A command that lists a table has just reached its publisher. Others must work while that is down.
  */
-bool has_just_subscribed_to(int64 database) {
+static bool holds_at_a_new_publisher(const char* condition) {
   CommandCounterIncrement(); /* so that the caches have a new subscription */
   const List* listed =
       catalog_rows(SubscriptionRelRelationId, InvalidOid, SnapshotSelf,
@@ -49,8 +48,17 @@ bool has_just_subscribed_to(int64 database) {
     const TransactionId maker = HeapTupleHeaderGetXmin(((HeapTuple)list_nth(listed, i))->t_data);
     const Oid id = ROW_AT(Form_pg_subscription_rel, listed, i)->srsubid;
     if (TransactionIdIsCurrentTransactionId(maker) &&
-        leads_to(GetSubscription(id, false), database))
+        holds_at_publisher(GetSubscription(id, false), condition))
       return true;
   }
   return false;
+}
+
+bool has_just_subscribed_to(int64 database) {
+  return holds_at_a_new_publisher(
+      psprintf("(system_identifier # oid::bigint) = '" INT64_FORMAT "'", database));
+}
+
+bool new_publisher_owes_gap(void) {
+  return holds_at_a_new_publisher("spanclock.is_on_new_timeline()");
 }

@@ -70,9 +70,10 @@ DECLARE
 BEGIN
   CREATE TABLE spanclock.instance (
     files bigint NOT NULL, highest_snapshot_ns bigint NOT NULL, used_after bigint NOT NULL,
-    used_ns bigint NOT NULL);
+    used_ns bigint NOT NULL, database bigint NOT NULL);
   INSERT INTO spanclock.instance
-    SELECT own, closed_ns, CASE own WHEN 0 THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END, 0
+    SELECT own, closed_ns, CASE own WHEN 0 THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END, 0,
+      (SELECT oid FROM pg_database WHERE datname = current_database())
     FROM spanclock.marks ORDER BY ctid LIMIT 1;  -- a subscriber may have its publisher's marks too
 END $$;
 DROP FUNCTION spanclock.own_files;
