@@ -34,6 +34,7 @@ If a core lost over a tenth of the time in question, the case sets no scene, and
 | the same | Its one remote read is rightly refused if a stall puts the replies 8 ms apart: 9 of 245 were, on busy cores. | A read that was too wide during a stall doesn't count, and a new handle reads. |
 | both `wall_step_on_two_sites` | A server that waits to run lengthens a round trip. | Stalls count towards the promise's 80 ms. |
 | both `takeovers_add_up` cases, and `far_sites_loss_widens_a_narrow_site` | On a busy machine they often began too wide, and they judge a growth of 0.4 or 0.8 ms. | They wait up to 20 s for the first width, and ask about stalls. |
+| `one_cut_link_widens_a_site_beside_another` | With ten cases on four cores, its widths went from 4.4 to 5.9 ms in the last of nine looks, and by as much in the site's scope. Stalls were not measured then. | It asks about stalls. |
 | `split_lets_a_second_server_stop` | Not found: ten starved runs passed. It looked at the alert once, and a slow scrape, query or save would each hide that. | The alert must stay on for 5 s, within 30 more. |
 
 The kernel's counts of time spent waiting for a core, and of stolen time, were tried first. They add up many short waits that do no harm: 137 to 268 ms in the 300 ms after each of ten steps that all went well.

@@ -7,8 +7,10 @@ defaults. The control kills one of the two instead."""
 import sys
 import time
 
-from net import Net, verdict
+from net import Net, raw, verdict
+from stalls import Stalls
 
+stalls = Stalls()
 with Net([3, 3], hosts=2, rtt_ms=16, remote=False, burst=0, drift=0.05) as net:
     for name in net.core:  # the wall clocks agree
         net.bend(name, lambda clock: clock.__setitem__(7, 0))
@@ -34,9 +36,12 @@ with Net([3, 3], hosts=2, rtt_ms=16, remote=False, burst=0, drift=0.05) as net:
         net.cut([f"{site}1"], [f"{site}2"])
     while len(seen) < 11 and max(seen[-1]) < (99 if "whole" in sys.argv else 5.5):
         time.sleep(9)
+        measured = raw()
         seen.append(narrowest())
+    if wrong := max(seen[-1]) >= 5:
+        stalls.check_scene(measured)
     verdicts = {member["name"]: member.get("verdict") for member in net.status()["members"]}
     verdict(
-        max(seen[-1]) >= 5,
+        wrong,
         f"every 10 s, the site's narrowest read had (cluster, site) {seen} ms; {verdicts}",
     )
