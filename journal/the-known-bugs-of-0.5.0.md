@@ -26,8 +26,8 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K20 | A host that has jumped goes on reading wrongly although it syncs, and reports no window. | partly fixed | `seed-510030642` and `wild_host_beside_stepped_servers` pass; left: `only-host-jumps-beside-stepped-servers` |
 | K21 | A host reads wrongly, and never reports a window. | open | `jump_while_cut_off_no_window` |
 | K22 | Sound hosts read out of order after their servers reboot, although most hosts are right. | open | `nearly_all_near_hosts_set_the_time` |
-| K23 | Stamps go back after a restore. | partly fixed | left: `every-wall-clock-slow-after-a-restore` |
-| K24 | A new era begins below old stamps after a restore. | open | `furthest-wall-clock-is-silent-after-a-restore` |
+| K23 | Stamps go back after a restore. | partly fixed | bugs/eras/every-wall-clock-slow-after-a-restore.md; left: `word-beside-a-clock-that-lost-under-a-minute` |
+| K24 | A new era begins below old stamps after a restore. | fixed | `furthest-wall-clock-is-silent-after-a-restore` |
 | K25 | Reads are out of order, or in an ended era. | open | `too_wide_host_reads_again` |
 | K26 | A freeze is hidden although an agent runs or has just run. | fixed | bugs/steps/quick-step-back-hides-a-freeze.md, from the agent's next look on |
 | K27 | Any host reads wrongly after all servers reboot. | partly fixed | left: `half-of-many-hosts-wrong-alike-hand-back` |
@@ -41,7 +41,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K35 | Any host is wrong by the length of a freeze. | open | `two-sites-and-a-host-frozen-together` |
 | K36 | One sync is wrong by the smaller correction. | fixed | bugs/steps/slews-that-cancel-misplace-a-stamp.md |
 | K37 | A reader of ClockBound's segments is wrong by the size of a step, a fast slew or a suspend. | open | `segments_miss_a_step_after_a_kill` |
-| K38 | An epoch is reused, or falls. | open, with no case | no attempt yet |
+| K38 | An epoch is reused, or falls. | open | `second-start-from-old-disks-lowers-the-epoch` |
 | K39 | A reference's interval misses UTC. | partly fixed | what is left: `pulses_locked_to_a_wide_receiver_miss_utc` |
 | K40 | UTC is wrong, by 2 s in one record. | open | `cut_off_host_keeps_a_wrong_utc` |
 | K41 | `recover --no-host-survived` is taken although a host in reach can still read, so two eras give stamps. | open | `recover_overlooks_slow_agent_of_0_4_0` |
@@ -49,7 +49,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K43 | An acknowledged change is undone, and two halves give contradictory stamps. | open | `false-recover-behind-a-complete-cut` |
 | K44 | Two eras give stamps out of order. | open | `false-word-that-no-host-survived` |
 | K45 | Spans are wrong by a floor's excess, with no alarm. | open | `floor-beaten-one-way-only` |
-| K46 | A floor that was shown to be false is used again. | partly fixed | bugs/floors/reboot-restores-disproved-floor.md; left, with no case: a server's reboot, and jitter |
+| K46 | A floor that was shown to be false is used again. | partly fixed | bugs/floors/reboot-restores-disproved-floor.md, bugs/floors/reboot-restores-a-servers-disproved-floor.md; left, with no case: jitter |
 | K47 | A local user with no key keeps a server from starting, or makes chronyd follow a false time. | partly fixed | under systemd; left: `local_user_takes_servers_port` |
 | K48 | Someone with no key takes hosts and remote reads past 5 ms. | open | `flood_past_five_ms` |
 | K49 | Someone with no key crowds out commands, and servers' own packets. | fixed | `flood_crowds_out_commands` |

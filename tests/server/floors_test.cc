@@ -138,7 +138,7 @@ TEST(ServerFloors, ADisproofOutlastsARestart) {
   EXPECT_EQ(std::get<PollReply>(mail.letters.at(0).message).floor, 0ms);
 }
 
-// The other server forgets its own disproof when it reboots.
+// The other server may lose its own disproof with its disk.
 TEST(ServerFloors, EachEndDisprovesOneForItself) {
   Timekeeper near = polled(11ms, 0ms, 10ms);
   Mail mail;

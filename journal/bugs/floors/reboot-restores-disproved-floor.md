@@ -10,6 +10,6 @@ A host disproved a floor of 19 ms when its way back fell to 10. The way there th
 
 **Cost.** A reboot no longer gives a host its floors back.
 
-**What stays.** A server forgets at its reboot, since its note is not on disk. So does a host that loses power before the write, or can't write its file. Jitter [may still pass the trial](jitter-restores-disproved-floor.md), at odds of up to 0.03%.
+**What stays.** A host forgets if it loses power before the write, or can't write its file. Servers [were mended later](reboot-restores-a-servers-disproved-floor.md). Jitter [may still pass the trial](jitter-restores-disproved-floor.md), at odds of up to 0.03%.
 
 Tests: the case of this name, and `ReachFile.TakesADisproof*`.
