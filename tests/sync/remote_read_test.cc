@@ -45,7 +45,7 @@ class Remote : public testing::Test {
     const uint16_t server = request.to.port;
     if (down.contains(server) || cut_off.contains(server)) return;
     time += 30us + queued;
-    const bool strayed = server == 0 && stray_roster;
+    const bool strayed = server < strays && stray_roster;
     Service service = service_of(strayed ? stray_roster : roster, server);
     service.changes = strayed ? ChangeCount{} : changes;
     service.era.id = strayed ? 9 : 5;
@@ -81,6 +81,7 @@ class Remote : public testing::Test {
 
   std::shared_ptr<Roster> roster = roster_of({{"a", 3}, {"b", 1}});
   std::shared_ptr<Roster> stray_roster;
+  uint16_t strays = 1;  // so many of the first servers have that
   Responder responder{server_keys()};
   Admission admission;
   std::vector<Ticket> tickets;
@@ -279,6 +280,51 @@ TEST_F(Remote, AStraySeedDoesNotCaptureANewHandle) {
   for (int n = 0; n < 20; ++n) {
     open("a", {0, 1, 2});
     EXPECT_LT(width(), 100us);
+  }
+}
+
+// The two nearest seeds are strays, and their roster omits the others.
+class FarCluster : public Remote {
+ public:
+  FarCluster() {
+    roster = roster_of({{"a", 5}});
+    stray_roster = roster_of({{"a", 2}});
+    strays = 2;
+    open("a", {0, 1, 2, 3, 4});
+    cut_off = {2, 3, 4};
+  }
+
+  // The far servers' replies come only once it has ended.
+  void read_briefly() {
+    std::vector<Outgoing> out;
+    cut_off = {2, 3, 4};
+    reader.start(++entropy, now(), out);
+    for (size_t n = 0; n < out.size() && !reader.result(); ++n) exchange(Outgoing{out[n]}, out);
+    const RemoteRead ended = reader;
+    cut_off = {};
+    for (const Outgoing& request : std::exchange(out, {})) exchange(request, out);
+    reader = ended;
+  }
+};
+
+TEST_F(FarCluster, AReplyBetweenReadsExposesTheStrays) {
+  ASSERT_EQ(read().value().era.id, 9);
+  time += 6s;
+  read_briefly();
+  ASSERT_TRUE(reader.result());
+  for (const Bytes& reply : replies) reader.on_late_packet(reply);
+  cut_off = {2, 3, 4};
+  EXPECT_FALSE(read());
+  cut_off = {};
+  EXPECT_EQ(read().value().era.id, 5);
+}
+
+TEST_F(FarCluster, ShortReadsDoNotAddUpToItsSilence) {
+  for (int n = 0; n < 10; ++n, time += 100ms) {
+    read_briefly();
+    EXPECT_FALSE(reader.result());
+    if (reader.leave_port()) replies.clear();
+    for (const Bytes& reply : std::exchange(replies, {})) reader.on_late_packet(reply);
   }
 }
 
@@ -520,6 +566,7 @@ TEST_F(Remote, DeadSeedsDelayNoRareReadOfAClusterOfOne) {
 }
 
 TEST_F(StaleSeed, WaitsAgainForServersWhoseRepliesCameBetweenReads) {
+  changes = {};  // or those replies would show the first server to be a stray
   cut_off = {1, 2, 3};
   EXPECT_TRUE(read());
   std::vector<Outgoing> out;

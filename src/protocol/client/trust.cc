@@ -258,13 +258,21 @@ void Trust::count_voucher(ServerId server) {
   for (Stranger& stranger : strangers_) stranger.canvassed = false;
 }
 
-void Trust::hear_late(uint64_t nonce) {
-  for (Stranger& stranger : strangers_) stranger.silent &= stranger.inquiry.nonce != nonce;
+void Trust::hear_late(HostReply reply, LocalTime since) {
+  Stranger* sender = sender_of(reply);
+  if (sender == nullptr) return;
+  admit(reply, /*asked=*/0, since);
+  sender->silent = false;
+  sender->answered = true;
   // Tries must not add up to a silence, over reads that are too short for the answers.
-  const auto late = [&](const Stranger& one) {
-    return one.canvassed && one.inquiry.nonce == nonce;
-  };
-  if (!ready_ && std::ranges::any_of(strangers_, late)) abandon_canvass();
+  if (!ready_ && sender->canvassed) abandon_canvass();
+  check_ready();
+}
+
+Trust::Stranger* Trust::sender_of(const HostReply& reply) {
+  const auto found = std::ranges::find(
+      strangers_, reply.nonce, [](const Stranger& stranger) { return stranger.inquiry.nonce; });
+  return reply.nonce == 0 || found == strangers_.end() ? nullptr : &*found;
 }
 
 void Trust::check_ready() {
@@ -304,9 +312,8 @@ std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
 }
 
 bool Trust::take_inquiry(const HostReply& reply) {
-  const auto found = std::ranges::find(
-      strangers_, reply.nonce, [](const Stranger& stranger) { return stranger.inquiry.nonce; });
-  if (reply.nonce == 0 || found == strangers_.end()) return false;
+  Stranger* found = sender_of(reply);
+  if (found == nullptr) return false;
   if (found->canvassed && reply.in_touch() && !is_stray(reply)) count_voucher(reply.server);
   *found = {.inquiry = {found->inquiry.to}, .answered = true, .listed = found->listed};
   check_ready();

@@ -107,6 +107,8 @@ class Trust {
   bool vouched() const { return vouched_ || canvassed_; }
   bool canvassed() const { return canvassed_; }
   bool canvassing() const;
+  // Rule 3 or 5 has asked, and waits for replies.
+  bool inquiring() const { return !ready_ && tries_ > 0; }
   // For a remote read: it is `ready`, or waits only to learn whether one server may be believed
   // alone. Two votes don't need that.
   bool takes_votes() const;
@@ -120,8 +122,9 @@ class Trust {
   void canvass(std::span<const Address> servers, size_t members = 0);
   // For a reader that has asked nobody for a while: a canvass waits for the silent again.
   void doubt_silences();
-  // Between reads. A reply of any age shows that its server is not silent.
-  void hear_late(uint64_t nonce);
+  // Between reads, of which the last began at `since`. A reply of any age shows that its server is
+  // not silent, and counts for rules 1 to 3.
+  void hear_late(HostReply reply, LocalTime since);
 
   // Answers have caught the host's clocks at a fault, which may explain the beats that are on
   // trial.
@@ -174,6 +177,7 @@ class Trust {
   void compare(const Directory& directory, std::span<const Address> seeds);
   // `directory` is the newest, of any site.
   void on_newest(const Directory& directory) { memory_.home_servers = directory.home_servers; }
+  Stranger* sender_of(const HostReply& reply);  // null unless it answers an inquiry
   // Whether it is the reply to an inquiry, which is then answered.
   bool take_inquiry(const HostReply& reply);
   // Rule 4. True if this exchange took less than the two floors, which were in use until now.
