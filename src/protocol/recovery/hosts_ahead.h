@@ -23,6 +23,8 @@ class HostsAhead {
   explicit HostsAhead(const PerScope<Ceiling>& uncovered) : uncovered_(uncovered) {}
 
   bool in_use() const;
+  // The same edges, and no hosts: those that kept step before say nothing of a later freeze.
+  HostsAhead for_next_step() const { return HostsAhead(uncovered_); }
   // These two as in Handbacks.
   void add(const Handback& handback, const Instant& now, LocalTime not_before);
   void on_pause(Duration length, LocalTime now);
