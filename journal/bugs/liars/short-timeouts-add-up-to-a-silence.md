@@ -13,6 +13,6 @@ Of reads that overlap, the handle remembers the one that heard a late reply. Tha
 
 **Our first form caused a bug,** which a new tester, a model, found. It doubted finished canvasses too, at every timeout. Where the third try ended just before a deadline, no read ever succeeded (`timeouts_restart_the_canvass`).
 
-Tries of seeds outside the roster [had the same fault](../strays/remote-read-outruns-the-cluster.md).
+Threads that share a handle [could still miss the reply](overlapping-reads-bury-a-late-reply.md). Tries of seeds outside the roster [had the same fault](../strays/remote-read-outruns-the-cluster.md).
 
 Test: the case of this name.

@@ -42,6 +42,16 @@ class IdleSockets {
   // An idle one, or else a new one on `local`. Null if none can be opened.
   std::unique_ptr<KeptSocket> take(const Address& local);
   void put_back(std::unique_ptr<KeptSocket> socket);
+  // Lends each in turn.
+  void for_each(const auto& visit) {
+    for (auto& slot : slots_) {
+      std::unique_ptr<KeptSocket> idle(slot.exchange(nullptr));
+      if (!idle || !idle->usable()) continue;
+      visit(idle->socket());
+      idle.reset(slot.exchange(idle.release()));
+      if (idle) put_back(std::move(idle));
+    }
+  }
 
  private:
   static constexpr size_t kMost = 64;
