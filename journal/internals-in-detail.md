@@ -344,6 +344,8 @@ If two groups of servers each have a majority by one that only votes, neither's 
 [A few seeds](../docs/performance/simulator.md) fail, and the judge has no excuse for them. The kinds that are understood:
 
 - The judge binds reads from the first reading, when a new cluster's first pins may still be wide.
+- The simulated operator gives `recover` 5 s and never repeats it, where the command waits 15. Hosts whose servers are mostly dead may search for 5 s, and the survivors listen 1.2 s longer.
+  Seeds 710000322 and 710002957 therefore end with nobody steering. Nothing hangs: both pass if the command is repeated.
 - The run ends within 3 s of the operator's last command, so no read counts for the final width.
 - [An outage leaves a width](the-swarm-under-the-new-judge.md) for which the leeway has no term: beside a server that only votes, or in a scope that starts from the cluster's.
 - A narrower scope widens for a while when the loss of a site makes the cluster's geography jump.

@@ -24,5 +24,6 @@ Real programs lose about 0.1 ms on a crowded machine. These ran on four cores, w
 | `flood_onset`, one run each: the widest of 400 hosts, ms | 0.32 | 0.87 |
 | `wall_step_on_two_sites_ends_era`, side by side | right | right |
 | `wall_step_on_two_sites_too_wide`, side by side, before it measured the machine's stalls | 4 right, 1 with no scene | 4 right, 1 wrong at 29 ms |
+| the same since, ten runs each | 9 right, 1 with no scene | 7 right, 3 with no scene |
 
 Tests: `WallHistory.SlewsThatCancelOut*` and `WallHistory.NoStepOrSlewMakesAStampTooGood`, which now slews both ways between samples. Both use a model, since no test may slew the machine's clock.
