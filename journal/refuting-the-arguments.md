@@ -1,6 +1,6 @@
 # Trying to refute the arguments for open wrong answers
 
-A reviewer, a model that wrote none of these arguments, read them and ran nothing. None of its rules has been tried yet.
+A reviewer, a model that wrote none of these arguments, read them and ran nothing. Where a rule has been tried since, its entry says so.
 
 All 20 cases of the 15 bold rows are covered, and packet stamps.
 
@@ -34,6 +34,7 @@ It needs no file and no boot id in records. The list must carry the rate.
 **Left.** Commit stamps with no span.
 
 ### every-wall-clock-slow-after-a-restore (the rest of K23)
+**[Since fixed](bugs/eras/every-wall-clock-slow-after-a-restore.md)** for an unattended era, [also from a fresh backup](bugs/eras/fresh-backup-hides-the-hosts-frames.md). An operator's word can still skip the bound.
 Claim: "every node holds and receives the same", whether the last disks were off for a day or a backup missed a day. That predates the hosts' file.
 **Evidence.** `Reach.estimate`, with its `basis`, is on each host's disk and at most a minute old. In the second run it is a day past the disks' saved horizon,
 whatever any wall clock says. Only `LastEra{id, lead}` is sent (agent_daemon/driver.cc:260), and it counts only for a missed era.
@@ -61,12 +62,14 @@ The argument shows only that the library can't refuse the DELETE. The wrong answ
 **Left.** Stopped commits, which are no wrong answer. Gaps that were deleted before the update, unless the update closes the past where other roles could write.
 
 ### read_after_cluster_up_ends_is_ahead
+**[Since fixed](bugs/eras/read-after-cluster-up-ends-is-ahead.md).** With no note, the era leads the date instead of waiting.
 Claim: a note at the stop "misses a kill, and those reads too". But the supervisor owns the pages, and a missing note is itself evidence of a kill.
 **Rule.** At an orderly stop, `cluster up` stops all nodes, empties each page's spans in place, and then syncs a note of the highest possible read. After a reboot it
 begins above the note at once; with no note it gives no word by itself, and waits or asks. It deletes the note before it starts any node.
 **Cost.** Programs stop reading when it ends, and O14's "at once" holds only after an orderly stop.
 
 ### recover_overlooks_slow_agent_of_0_4_0 (K41)
+**[Still open](bugs/upgrades/recover-overlooks-slow-agent-of-0-4-0.md).** Another rule was tried and failed. This one needs a new setting, and was not built.
 The argument admits that listening for two minutes hears it. That need not be paid for ever.
 **Rule.** The watch before the word lasts two minutes unless the disks hold a one-way mark (set by `init`, or by the operator) under which servers give such agents no time.
 An older disk lacks the mark, and so errs safely. Such agents send no `attendance` (sync/messages.h:76), though nor do remote reads, which must be told apart.

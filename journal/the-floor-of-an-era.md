@@ -42,4 +42,4 @@ In each row, every node holds and receives the same in both runs. K23 [is narrow
 | A backup of level 2 missed several eras of 0.4.0 (K8). | It missed none. | It missed k, each 1,111 s further ahead, and every host has rebooted. | An era took about 4 s on a word, so the wait would be nearly 300 times the disks' age. Or no era would begin unattended below level 3. |
 | One clock is fast, and the era begins at it (K128). | The disks missed an era that went by that clock. | They missed none. | Refusing `--trust-wall-clocks` beside a clock 10 s ahead of all others was built. It failed two fault scenarios, in which the time must come back beside such clocks. Outvoting it makes the first run wrong. |
 | That clock is then silent after a restore (K24). | It was never fast. | A missed era went by it. | Begin no era while a server is silent, or wait an hour more. |
-| `cluster up` after a reboot. | The machine went down just after a save, for 2 s. | It went down 8 s after that save, for 2 s, and its wall clock lost 8 s. | Programs read on for 12 minutes after the servers stop. So each quick reboot would cost a wait, or a lead, of 18 minutes. |
+| `cluster up` after a reboot, [since fixed](bugs/eras/read-after-cluster-up-ends-is-ahead.md). | The machine went down just after a save, for 2 s. | It went down 8 s after that save, for 2 s, and its wall clock lost 8 s. | Programs read on for 12 minutes after the servers stop. So each quick reboot would cost a wait, or a lead, of 18 minutes. |

@@ -44,7 +44,7 @@ A model drew these 147 from that release's manual, cases and journal. Names in c
 | K38 | An epoch is reused, or falls. | open | `second-start-from-old-disks-lowers-the-epoch` |
 | K39 | A reference's interval misses UTC. | partly fixed | what is left: `pulses_locked_to_a_wide_receiver_miss_utc` |
 | K40 | UTC is wrong, by 2 s in one record. | open | `cut_off_host_keeps_a_wrong_utc` |
-| K41 | `recover --no-host-survived` is taken although a host in reach can still read, so two eras give stamps. | open | `recover_overlooks_slow_agent_of_0_4_0` |
+| K41 | `recover --no-host-survived` is taken although a host in reach can still read, so two eras give stamps. | open | `recover_overlooks_slow_agent_of_0_4_0`; an attempt failed: bugs/upgrades/recover-overlooks-slow-agent-of-0-4-0.md |
 | K42 | A false `recover` is obeyed though hosts could contradict it. | fixed | `false-recover-at-a-voter` |
 | K43 | An acknowledged change is undone, and two halves give contradictory stamps. | open | `false-recover-behind-a-complete-cut` |
 | K44 | Two eras give stamps out of order. | open | `false-word-that-no-host-survived` |

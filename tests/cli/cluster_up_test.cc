@@ -1,6 +1,7 @@
 #include "checks.h"
 #include "common/wire/codec.h"
 #include "platform/clock/software_clocks.h"
+#include "programs/cli/host.h"
 #include "protocol/quorum/register.h"
 
 namespace sc::test {
@@ -144,6 +145,36 @@ TEST(ClusterUp, BeginsANewEraAtOnceThoughTheWallClockWentBackInAReboot) {
   }
   cluster.up();
   EXPECT_GT(stamp(cluster).at("earliest_ns"), earlier.at("latest_ns"));
+}
+
+TEST(ClusterUp, ReadsEndWithItAndResumeInTheSameEra) {
+  TestCluster cluster;
+  const auto clock = must(cli::open_clock(cluster.page()));
+  const auto reads = [&] {
+    spanclock_span span;
+    return spanclock_now(clock.get(), &span) == SPANCLOCK_OK;
+  };
+  ASSERT_TRUE(reads());
+  const auto earlier = stamp(cluster);
+  cluster.down();
+  EXPECT_FALSE(reads());
+  cluster.up();
+  EXPECT_TRUE(eventually(reads));
+  EXPECT_EQ(stamp(cluster).at("timescale"), earlier.at("timescale"));
+}
+
+// Pages can be read for minutes after a kill, and after a reboot nothing shows for how long.
+TEST(ClusterUp, AfterAKillAndARebootItBeginsAboveAllThatCouldBeRead) {
+  TestCluster cluster;
+  cluster.down();
+  cluster.up();
+  const int64_t earlier = stamp(cluster).at("latest_ns");
+  cluster.signal_all(SIGKILL);
+  cluster.down(SIGKILL);
+  ASSERT_TRUE(eventually([&] { return std::ranges::none_of(pids_of(cluster), alive); }));
+  cluster.reboot();
+  cluster.up();
+  EXPECT_GT(stamp(cluster).at("earliest_ns"), earlier + Duration{12min}.count());
 }
 
 class OldFolder : public testing::TestWithParam<std::tuple<bool, bool>> {};

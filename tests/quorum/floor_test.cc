@@ -186,7 +186,8 @@ TEST(OtherClocks, TwoHostsShowAFrameThatNoClockMoves) {
   sample.hear_host(Address::v4(2, 1), 2, kFirstDate, {7, 0s, at(1h)});
   sample.run_on(1min);
   EXPECT_EQ(sample.clocks(7).stored, at(1h));
-  EXPECT_EQ(sample.clocks(8).stored, ClusterTime{});
+  EXPECT_EQ(sample.clocks(7).stored_by_any, at(9h));
+  EXPECT_EQ(sample.clocks(8).stored, at(1h));
 }
 
 TEST(OtherClocks, TheFurthestAtAnAddressSpeaksUntilItFallsSilent) {

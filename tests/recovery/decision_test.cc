@@ -82,7 +82,12 @@ Twist host_shows(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.hosts.basis = kCut + after_cut; };
 }
 Twist hosts_stored(Duration after_cut) {
-  return [=](Scene& scene) { scene.stall.clocks.stored = kCut + after_cut; };
+  return [=](Scene& scene) {
+    scene.stall.clocks.stored = scene.stall.clocks.stored_by_any = kCut + after_cut;
+  };
+}
+Twist one_host_stored(Duration after_cut) {
+  return [=](Scene& scene) { scene.stall.clocks.stored_by_any = kCut + after_cut; };
 }
 Twist missed_era_at(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.clocks.missed = kCut + after_cut; };
@@ -176,6 +181,8 @@ TEST(Decide, FollowsTheTable) {
     {"the disks know no frame, but a host did", 10s, 5s, {trust, disks_from_init, host_shows(0s)},
      begins_at(15s)},
     {"a cluster on one machine", 10s, 5s, {no_backups, walls_in_1970}, begins_at(kBound)},
+    {"one that was killed", 10s, 5s, {vouched(Word::hosts_gone_undated, 0s)}, begins_at(kBound)},
+    {"and long ago", 24h, 0s, {vouched(Word::hosts_gone_undated, 0s)}, begins_at(24h)},
     {"a new cluster", 0s, 1s, {disks_from_init, wall_in_dispute, vouched(Word::never_ran, 0s)},
      begins_at(ClusterTime{} - kCut)},
 
@@ -220,8 +227,10 @@ TEST(Decide, FollowsTheTable) {
      waits(59s - 750ms + gain(1h + 5s))},
     {"and leaves no lead either", 1h, 70s,
      {other_date_leads_by(1min), vouched(Word::hosts_gone_walls_right, 65s)}, begins_at(1h + 70s)},
-    {"hosts' files add nothing to the last disks", 0s, kBound + 1s, {hosts_stored(50s)},
+    {"hosts' files add nothing to the last disks", 0s, kBound + 1s, {hosts_stored(20s)},
      begins_at(kBound + 1s)},
+    {"but frames go on for a while after them", 0s, kWait + 1min, {walls_in_1970, no_other_clock, hosts_stored(45s)},
+     begins_at(kBound + 25s)},
     {"they bound the reads that a backup missed", 1h, 0s, {hosts_stored(1h + 2s)}, waits(kBound - 18s)},
     {"which a word skips if the date fits them", 1h, 5s, {hosts_stored(1h), no_host}, begins_at(1h + 5s)},
     {"but not if it has gone back", 1h, 5s, {hosts_stored(2h), trust}, waits(kWait + 45s)},
@@ -234,6 +243,9 @@ TEST(Decide, FollowsTheTable) {
      {hosts_stored(10min), missed_era_at(90min), no_host}, begins_at(90min)},
     {"unless no era can lead so far", 1h, 5s, {hosts_stored(1h), missed_era_at(24h), no_host},
      begins_at(1h + 5s)},
+    {"but one host's frame shows that it did", 1h, 5s,
+     {hosts_stored(10min), one_host_stored(24h), missed_era_at(24h), vouched(Word::hosts_gone, 10s)},
+     begins_at(24h)},
     {"most servers outvote a frame's lead", 1h, 5s, {frame_alone_leads_by_a_day, no_host},
      begins_at(1h + 5s)},
   };
@@ -290,6 +302,7 @@ TEST(Decide, CountsAnOperatorsDurationAsWaited) {
   EXPECT_EQ(step(1min, as_it_is), waits(kBound - 65s));
   EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.hosts.listened = false; }), whole_wait);
   EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.hosts.keeps_time = true; }), whole_wait);
+  EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.hosts.had_frames = true; }), whole_wait);
   EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.hosts.readers.emplace_back(); }), whole_wait);
   EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.frames_lost = false; }), whole_wait);
   EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.drifted = true; }), whole_wait);

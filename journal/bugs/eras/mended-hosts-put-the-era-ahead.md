@@ -8,8 +8,8 @@ Found by the tester of the core, a model. A regression from [dating a missed era
 
 **A failed attempt.** Smaller leads were waited for, and all were capped by what could be read after that frame. Its tester, a model, saw that hosts which went off early then let stamps go back.
 
-**Cost.** Hosts' files no longer show a true lead of over an hour, unless they have had such a frame. Not measured.
+**Cost.** A true lead of over an hour is lost, and stamps go back, if [every host that had it](one-host-bears-out-a-long-missed-lead.md) has been off for longer than that lead.
 
-**Left.** Hosts that were slow by under an hour still put an era ahead by as much.
+**Left.** Hosts that were slow by under an hour still put an era ahead by as much (`slow-hosts-put-the-era-ahead-after-a-restore`).
 
 **Tests.** The case of this name, and four rows of the table of `decide`.

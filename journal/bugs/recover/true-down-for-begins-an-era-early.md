@@ -8,6 +8,6 @@ Found by the tester of the core, a model. Reads were 300 s out of order; 0.5.0 i
 
 **Cost.** Servers that lose the time without a reboot wait in full, or for `--no-host-survived`.
 
-**Left.** By reading, running servers that have all dropped their spans still pass for rebooted ones.
+**Left, and [since fixed](down-for-beside-servers-that-dropped-their-spans.md).** Running servers that had all dropped their spans still passed for rebooted ones.
 
 **Test.** The case of this name.

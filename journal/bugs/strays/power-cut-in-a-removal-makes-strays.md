@@ -7,6 +7,7 @@ The hosts then paired the new change with the old epoch, so the servers told the
 
 **Rule.** If a host first hears that a change is saved from a later epoch, with no time, it no longer counts that change among those that its source of time held.
 
-**Cost.** None known.
+**Cost.** By reading, such a host may then follow a server that has that change but an older era. No span of that era can be read once a later one has begun, so the host would refuse reads until its next good reply.
+That was not reproduced.
 
 **Tests.** The case of this name, and `Remote.NorDoesOneThatTheyHadHeldUnsavedAndMakeAgain`.

@@ -7,8 +7,8 @@ Found by the tester of the core, a model. A regression from [`Forks`](changes-ma
 
 **Rule.** A request whose reply has the shorter count is live.
 
-**Cost.** Such a request counts against a word though it echoes nothing. Not measured.
+**Cost.** Such a request counts as live with no echo, so a replay of one can get `--no-host-survived` refused after its host has gone.
 
-**Left.** Those hosts don't give the time back, so the era ends. `status` doesn't name the change that they know.
+**Left, and [since fixed](redone-change-defeats-every-remedy.md).** No command made those hosts give the time back.
 
 **Test.** The case of this name.

@@ -36,12 +36,16 @@ Json nodes_json(const Processes& processes, const char* store) {
 // From stopped to ready.
 class Launch {
  public:
-  Launch(const LocalCluster& cluster, Supervisor& supervisor, Duration timeout)
-      : cluster_(cluster), supervisor_(supervisor), deadline_(began_ + timeout) {}
+  // `above_reads`: of the last run, if that is known.
+  Launch(const LocalCluster& cluster, Supervisor& supervisor, Duration timeout,
+         std::optional<ClusterTime> above_reads)
+      : cluster_(cluster),
+        supervisor_(supervisor),
+        above_reads_(above_reads),
+        deadline_(began_ + timeout) {}
 
   // `word` is what the folder shows of the time before.
   void run(Word word) {
-    const ClusterTime steered_until = or_stop(cluster_.steered_until());
     start_servers();
     await([&] { return steering(); });
     dismiss_former_members();
@@ -54,7 +58,8 @@ class Launch {
     }
     if (word == Word::hosts_gone) await([&] { return time_restarted(); });
     await([&] { return scopes_steered(word); });
-    if (word == Word::hosts_gone) await([&] { return time_is_past(steered_until); });
+    if (word == Word::hosts_gone && above_reads_)
+      await([&] { return time_is_past(*above_reads_); });
     for (const LocalNode& host : cluster_.hosts()) hosts_.push_back(start(host));
     await([&] { return serving(); });
     await([&] { return reading(); });
@@ -119,15 +124,19 @@ class Launch {
     return {};
   }
 
+  // The nodes share one wall clock. Only if that may have gone back must the new era lead it.
+  Word word_for_era() const {
+    return above_reads_ ? Word::hosts_gone_no_backups : Word::hosts_gone_undated;
+  }
+
   Result<> time_restarted() {
     TRY(steering());
     const auto readable = [&](const SiteSummary& site) {
       return site.serving > 0 && site.half_width <= view_.roster.settings.refuse;
     };
     if (std::ranges::any_of(summarize_sites(view_), readable)) return {};
-    // The nodes share one wall clock. Only if it went back must the new era lead it.
-    if (view_.roster.settings.feature_level >= kDatedErasLevel)
-      return achieved(Recover{Word::hosts_gone_no_backups});
+    if (!above_reads_ || view_.roster.settings.feature_level >= kDatedErasLevel)
+      return achieved(Recover{word_for_era()});
     const AdminResult dated = client_.run(Recover{Word::hosts_gone_walls_right}, kLookFor);
     if (dated) return {};
     if (dated.error().kind != AdminError::Kind::refused) return tl::unexpected(dated.error().text);
@@ -149,7 +158,7 @@ class Launch {
     for (const OwnScope& scope : own_scopes(view_)) {
       if (scope.steered && !(scope.steering.tied && word == Word::hosts_gone)) continue;
       if (word == Word::hosts_gone && !scope.steering.word_pending)
-        TRY(achieved(word_for(scope, Word::hosts_gone_no_backups, 0ns)));
+        TRY(achieved(word_for(scope, word_for_era(), 0ns)));
       return fail("the scope of {} has no time yet{}", scope.title(), waits_text(view_));
     }
     return {};
@@ -199,6 +208,7 @@ class Launch {
 
   const LocalCluster& cluster_;
   Supervisor& supervisor_;
+  std::optional<ClusterTime> above_reads_;
   Steady::time_point began_ = Steady::now();
   Steady::time_point deadline_;
   bool explained_ = false;
@@ -237,13 +247,16 @@ void run_cluster_up(const ClusterUpOptions& options) {
   or_stop(cluster.prepare());
   // The old file names processes that are gone.
   std::filesystem::remove(layout.folder() / "cluster.json");
-  Launch launch(cluster, supervisor, options.timeout);
+  Launch launch(cluster, supervisor, options.timeout, or_stop(cluster.resume_reads()));
   const Word word = used ? Word::hosts_gone : Word::never_ran;
   launch.run(cluster.any_host_reads() ? Word::none : word);
   launch.announce();
   while (!supervisor.interrupted()) {
     for (const std::string& ending : supervisor.wait(std::nullopt)) note(ending);
   }
+  supervisor.stop_all();
+  if (const auto ended = cluster.end_reads(); !ended)
+    warn(fmt::format("programs may still read the time: {}", ended.error()));
 }
 
 }  // namespace sc::cli

@@ -5,19 +5,37 @@
 
 #include "common/base/check.h"
 #include "common/base/vectors.h"
+#include "common/wire/codec.h"
 #include "platform/clock/software_clocks.h"
 #include "platform/config/table.h"
 #include "platform/os/entropy.h"
 #include "platform/os/process.h"
 #include "platform/os/udp.h"
+#include "platform/page/page.h"
 #include "programs/cli/host.h"
-#include "protocol/recovery/saved_horizon.h"
 #include "protocol/steering/stored_frame.h"
 
 namespace sc::cli {
 namespace {
 
 constexpr int64_t kShapeVersion = 1;
+constexpr const char* kKeptPage = ".kept";  // a page as it was before its reads were ended
+
+struct EndOfReads {
+  ClusterTime horizon;  // of the newest frame on disk
+  ClusterTime above_reads;
+
+  void fields(auto& visit) { visit(horizon, above_reads); }
+};
+
+std::vector<Path> files_in(const Path& folder, std::string_view extension) {
+  std::vector<Path> files;
+  if (!exists(folder)) return files;
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    if (entry.path().extension() == extension) files.push_back(entry.path());
+  }
+  return files;
+}
 
 Path shape_file(const Layout& layout) { return layout.folder() / "local.toml"; }
 
@@ -146,10 +164,51 @@ Result<quorum::Store> LocalCluster::newest_disk() const {
   return std::move(*newest);
 }
 
-// Frames go on unsaved until the saved horizon is next renewed.
-Result<ClusterTime> LocalCluster::steered_until() const {
+Result<ClusterTime> LocalCluster::newest_horizon() const {
   const quorum::Store newest = TRY(newest_disk());
-  return frame_in(newest.head().payload).value_or(Frame{}).horizon + SavedHorizon::kStep;
+  return frame_in(newest.head().payload).value_or(Frame{}).horizon;
+}
+
+Result<> LocalCluster::end_reads() const {
+  // A node that was started by hand holds one of these locks.
+  for (const Path& note : files_in(runtime_dir() / "notes", ".note")) TRY(lock_file(note));
+  std::vector<std::pair<Path, PageWriter>> pages;
+  for (const Path& page : files_in(runtime_dir(), ".page"))
+    pages.emplace_back(page, TRY(PageWriter::open(page)));
+  Duration refuse{};
+  for (auto& [page, writer] : pages) {
+    const auto& found = writer.found();
+    if (!found) continue;
+    const std::string content = TRY(read_file(page));
+    TRY(replace_file(page.native() + kKeptPage, as_bytes(content), Sync::none));
+    TRY(writer.name_clock(found->clock));
+    PerScope<DelayedSlot> empty;
+    for (const Scope scope : kScopes)
+      empty[scope].slot = {found->slot.baseline, {}, {}, found->slots[scope].slot.doubtful};
+    writer.publish(found->scopes, empty);
+    refuse = std::max(refuse, found->slot.era.refuse);
+  }
+  // This read begins after all others have ended, and none of those was wider than the limit.
+  for (const Path& kept : files_in(runtime_dir(), kKeptPage)) {
+    if (const auto span = read_span(kept)) {
+      const EndOfReads end{TRY(newest_horizon()), span->latest + 2 * refuse};
+      return replace_file(end_file(), encode(end), Sync::durable);
+    }
+  }
+  return {};
+}
+
+Result<std::optional<ClusterTime>> LocalCluster::resume_reads() const {
+  const auto noted = TRY(read_file_if_present(end_file()));
+  auto end = noted ? decode<EndOfReads>(*noted) : std::nullopt;
+  if (end && end->horizon != TRY(newest_horizon())) end.reset();
+  std::filesystem::remove(end_file());
+  TRY(sync_folder(layout_.folder()));
+  for (const Path& kept : files_in(runtime_dir(), kKeptPage)) {
+    if (end) std::filesystem::rename(kept, Path(kept).replace_extension());
+    std::filesystem::remove(kept);
+  }
+  return end ? std::optional{end->above_reads} : std::nullopt;
 }
 
 Result<std::vector<Member>> LocalCluster::members() const {
@@ -162,9 +221,8 @@ Result<std::vector<Member>> LocalCluster::members() const {
 }
 
 bool LocalCluster::any_host_reads() const {
-  return std::ranges::any_of(
-      std::filesystem::directory_iterator(runtime_dir()),
-      [](const Path& file) { return file.extension() == ".page" && read_span(file).has_value(); });
+  return std::ranges::any_of(files_in(runtime_dir(), ".page"),
+                             [](const Path& page) { return read_span(page).has_value(); });
 }
 
 LocalNode LocalCluster::server(const Member& member) const {

@@ -45,8 +45,11 @@ class LocalCluster {
   // Those with files here that the newest disk lists. Others must stay down: after a recovery they
   // may be a majority of the roster that they remember.
   Result<std::vector<Member>> members() const;
-  // The latest time that the servers can have given, while their disks kept up.
-  Result<ClusterTime> steered_until() const;
+  // Once its nodes have stopped. Makes every page refuse, and notes a time above all reads, so that
+  // an era after a reboot need not trust the wall clock. It fails if some node still runs.
+  Result<> end_reads() const;
+  // Before any node starts. Undoes that, and gives the time, unless servers have steered since.
+  Result<std::optional<ClusterTime>> resume_reads() const;
   // Whether any page in the runtime folder still gives time.
   bool any_host_reads() const;
 
@@ -66,6 +69,8 @@ class LocalCluster {
       : layout_(std::move(layout)), id_(id), shape_(shape) {}
 
   Result<quorum::Store> newest_disk() const;
+  Result<ClusterTime> newest_horizon() const;
+  Path end_file() const { return layout_.folder() / "reads-ended"; }
   Address loopback() const;
   Path clocks_file() const { return runtime_dir() / "clocks"; }
   std::string clock_name(size_t index) const;

@@ -24,7 +24,7 @@ std::string obituary(const Supervisor::Process& process, const Exit& exit) {
 
 }  // namespace
 
-Supervisor::~Supervisor() {
+void Supervisor::stop_all() {
   for (const Process& process : processes_) {
     process.child.signal(SIGTERM);
     process.child.signal(SIGCONT);  // it may have been paused
@@ -33,6 +33,7 @@ Supervisor::~Supervisor() {
   for (Process& process : processes_) {
     process.child.wait_for(std::max<Duration>(deadline - std::chrono::steady_clock::now(), 0ns));
   }
+  processes_.clear();
 }
 
 Result<const Supervisor::Process*> Supervisor::start(const LocalNode& node, const Path& log) {

@@ -21,11 +21,12 @@ class Supervisor {
   Supervisor() = default;
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
-  ~Supervisor();
+  ~Supervisor() { stop_all(); }
 
   // The process stays at this address until it is dismissed.
   Result<const Process*> start(const LocalNode& node, const Path& log);
   void dismiss(const Process* process);
+  void stop_all();
 
   // Sleeps until a signal comes, a node ends or `timeout` (none: never) has passed. Returns a
   // sentence for each node that has ended, with its last words.

@@ -160,7 +160,7 @@ void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
                  store.head().position, store.saved().position, store.state().heard, kFeatureLevel,
                  stall, context_->stalled() ? context_->wall : 0ns,
                  stall && stall->watch.readers_disagree, !context_->proven,
-                 stall ? store.head().floor : EraFloor{}}));
+                 stall ? store.head().floor : EraFloor{}, stall && stall->watch.had_frames}));
 }
 
 void Election::on(const Fetched& fetched, const Sender& /*sender*/) {

@@ -48,7 +48,10 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
   follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
   if (ack.beat >= follower.beat && follower.held == sequence_in(epoch_, ack.held)) {
     follower.stall = ack.stall;
-    if (follower.stall) follower.stall->watch.readers_disagree = ack.readers_disagree;
+    if (follower.stall) {
+      follower.stall->watch.readers_disagree = ack.readers_disagree;
+      follower.stall->watch.had_frames = ack.had_frames;
+    }
     follower.wall = ack.wall;
   }
 

@@ -93,12 +93,13 @@ OtherClocks ClockSample::clocks(uint64_t known_era) const {
   }
   std::ranges::sort(times, std::greater{});
   if (times.size() >= 2) clocks.missed = ClusterTime{times[times.size() / 2]};
+  // Of any era, since one that began on old disks may have a lower number than an earlier one.
   std::vector<ClusterTime> bases;
   for (const Reading& host : hosts_) {
-    if (host.last.id >= known_era && is_a_date(host.last.basis.time_since_epoch()))
-      bases.push_back(host.last.basis);
+    if (is_a_date(host.last.basis.time_since_epoch())) bases.push_back(host.last.basis);
   }
   std::ranges::sort(bases, std::greater{});
+  if (!bases.empty()) clocks.stored_by_any = bases[0];
   if (bases.size() >= 2) clocks.stored = bases[1];
   return clocks;
 }

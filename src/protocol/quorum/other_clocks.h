@@ -23,6 +23,7 @@ struct OtherClocks {
   ClusterTime missed;
   // The horizon of the newest frame of the cluster that two hosts have stored. No clock moves it.
   ClusterTime stored;
+  ClusterTime stored_by_any;  // the same by one host, which can only bear `missed` out
 
   bool operator==(const OtherClocks&) const = default;
 };

@@ -75,8 +75,9 @@ struct Watch {
   uint64_t era = 0;
   ClusterTime basis;
   Epoch epoch = 0;
-  // A server has heard just two readers, which can't both be right. Only an `Ack` carries this.
-  bool readers_disagree = false;
+  // Only an `Ack` carries these two.
+  bool readers_disagree = false;  // a server has heard just two, which can't both be right
+  bool had_frames = false;        // as in `Context`
 
   // `other` was taken `age` ago, and its readers' times have run on since.
   void add(const Watch& other, Duration age);

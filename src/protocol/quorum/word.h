@@ -16,9 +16,12 @@ enum class Word : uint8_t {
   // No host survived, and no disk is or ever will be restored, so an era may lead the date. Only
   // for `cluster up`, once its wall clock has gone back. From kDatedErasLevel.
   hosts_gone_no_backups,
+  // The same, but nothing shows when the last read was. So the era begins above all that the disks
+  // allow, which may be ahead of a right date. Only for `cluster up`, after it was killed.
+  hosts_gone_undated,
 };
 
-inline constexpr Word kLastWord = Word::hosts_gone_no_backups;
+inline constexpr Word kLastWord = Word::hosts_gone_undated;
 
 // Whether this word stands in for the wait until no old span can be read.
 constexpr bool ends_old_spans(Word word) { return word != Word::none && word != Word::hosts_right; }

@@ -58,7 +58,8 @@ class Outlook {
     date_missed_era(stall.clocks);
     const ClusterTime steered = std::max(floor.saved_horizon, newest_);
     if (steered != ClusterTime{}) bound_ = beyond_reads(era_, steered);
-    if (stall.of_cluster && stall.clocks.stored > steered) cover_missed_frames(stall.clocks);
+    const ClusterTime covered = std::max(steered - LastEra::kRenewal, ClusterTime{});
+    if (stall.of_cluster && stall.clocks.stored > covered) cover_missed_frames(stall.clocks);
     if (floor.horizon != ClusterTime{}) gain_ = gain_over(date_ - floor.horizon, era_);
     if (stall.other_date) doubt_ = std::max(*stall.other_date - carried_excess(era_) - date_, 0ns);
     heed(stall.clocks, std::max(stall.lead.value_or(floor.lead.value_or(0ns)), 0ns));
@@ -112,16 +113,16 @@ class Outlook {
   // show.
   void date_missed_era(const OtherClocks& others) {
     const ClusterTime missed = others.missed - std::max(others.usual - stall_->wall, 0ns);
-    if (missed <= date_ + kFurthestWallLead || !date_was_past(others.stored))
+    if (missed <= date_ + kFurthestWallLead || !date_was_past(others.stored_by_any))
       date_ = std::max(date_, missed);
   }
 
-  // The disks are old copies, so the hosts' files give the bound. If the date fits them once its
+  // The disks may be old copies, so the hosts' files give the bound. If the date fits them once its
   // lag is waited out, it only has to pass that bound, and an operator's word vouches that it
   // needn't.
   void cover_missed_frames(const OtherClocks& others) {
     frames_missed_ = true;
-    newest_ = others.stored;
+    newest_ = std::max(newest_, others.stored);
     if (date_was_past(newest_ - std::max(others.usual - stall_->wall, 0ns))) return;
     bound_ = beyond_stored_;
     ahead_ = std::max(ahead_, LastEra::kRenewal);
@@ -129,11 +130,11 @@ class Outlook {
 
   // An operator may know of more than the servers have counted. That stands as far as most servers'
   // clocks bear it out, unless the era can go on, or someone can still read. A server that holds a
-  // span has not rebooted, and may have steered within the word.
+  // span or has had frames has not rebooted, and may have steered within the word.
   Duration unsteered() const {
     const Watch& hosts = stall_->hosts;
     if (!stall_->frames_lost || stall_->drifted || stall_->basis != ClusterTime{} ||
-        !hosts.listened || hosts.keeps_time || !hosts.readers.empty())
+        !hosts.listened || hosts.had_frames || hosts.keeps_time || !hosts.readers.empty())
       return stall_->waited;
     return std::max(stall_->waited,
                     std::min(stall_->down_for, date_ - stall_->wall_excess - newest_));
@@ -183,6 +184,7 @@ Way quickest_way(const Outlook& outlook, const Stall& stall) {
   const Duration unattended = outlook.left_unattended();
   if (!stall.vouched) return {unattended, above_all};
   if (stall.word == Word::never_ran) return {0ns, outlook.bound()};
+  if (stall.word == Word::hosts_gone_undated) return {0ns, above_all};
   if (stall.word == Word::hosts_gone_no_backups) {
     if (!outlook.can_trust_walls()) return {0ns, above_all};
     return {outlook.left_without_backups(*stall.vouched), outlook.date()};

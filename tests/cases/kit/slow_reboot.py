@@ -2,6 +2,7 @@
 import json
 import re
 import shutil
+import signal
 import struct
 import subprocess
 import sys
@@ -46,7 +47,7 @@ def reboot(back_s):
     (runtime() / "clocks").write_bytes(clocks)
 
 
-def play(back_s, reads_on_s=0):
+def play(back_s, reads_on_s=0, ending=signal.SIGTERM):
     process = up()
     try:
         page = page_once_ready(process)
@@ -54,11 +55,12 @@ def play(back_s, reads_on_s=0):
         while time.time() - state.stat().st_mtime < 8:  # it is saved every 10 s
             time.sleep(0.1)
         before = read(page)
-        process.terminate()
+        process.send_signal(ending)
         process.wait()
         if reads_on_s:
             time.sleep(reads_on_s)
-            before = read(page)
+            if cli("now", "--page", page).returncode == 0:
+                before = read(page)
         reboot(back_s)
         process = up()
         gap = (before["earliest_ns"] - read(page_once_ready(process))["latest_ns"]) / 1e9
