@@ -10,42 +10,15 @@ with a pause, in which the counters run on."""
 
 import signal
 import sys
-import time
 from time import sleep
 
-from net import Net, until, verdict
-
-OUTAGE = 1032 * 10**9
+from countdown import Countdown
+from net import Net, until
 
 with Net([3, 2], hosts=2, burst=5, drift=0) as w:
     w.up()
-    everyone = w.core + w.hosts
-    backup = {n: w.state(n).read_bytes() for n in w.core}
-
-    def power_returns():
-        w.start(*everyone)
-        until(
-            lambda: (st := w.status()).get("steerer") and st["waits"], 20, "the servers don't wait"
-        )
-        until(lambda: w.admin("steer", "transfer", "a1") == 0, 10, "a1 does not steer")
-        if w.admin("recover", "--yes", "--no-host-survived", t=15):
-            until(lambda: False, 0, w.said)
-
-    def lead():
-        span = until(lambda: w.now("ha1"), 60, "no new era")
-        return (span[0] - time.time_ns() - OUTAGE) / 1e9
-
-    w.off(*everyone)
-    for n in everyone:
-        w.jump(n, wall=OUTAGE)
-    power_returns()
-    sleep(1.5)
-    status = w.status()
-    until(
-        lambda: status.get("waits") and status["waits"][0]["left_ns"] < 35e9,
-        0.1,
-        f"no short wait: {status.get('waits')}",
-    )
+    countdown = Countdown(w, outage_s=1032, steerer="a1")
+    status = countdown.begin()
     until(lambda: w.site[status["steerer"]] == "a", 0.1, "site b steers")
     frozen = sorted(w.core[:3], key=lambda n: n == status["steerer"])
     w.sig(signal.SIGSTOP, frozen[0])
@@ -58,22 +31,4 @@ with Net([3, 2], hosts=2, burst=5, drift=0) as w:
     w.sig(signal.SIGCONT, *frozen[::-1])
     if not until(lambda: w.now("ha1"), 5):  # the word ends if the steerer loses its term
         w.admin("recover", "--yes", "--no-host-survived", t=15)
-    ahead = lead()
-    sleep(1)
-    before = len(w.bad("order"))
-
-    w.off(*everyone)
-    for n in w.core:
-        w.disk(n, backup[n])
-    power_returns()
-    until(lambda: w.now("ha1"), 60)
-    sleep(1)
-    counts = w.finish()
-    verdict(
-        ahead > 2 or counts["order"],
-        (
-            f"the era began {ahead:.1f} s ahead of the date, with {before} reads out of order;"
-            f" after the restore {counts['order']} were, by up to"
-            f" {counts['max_order_ms'] / 1000:.1f} s"
-        ),
-    )
+    countdown.restore_and_judge()

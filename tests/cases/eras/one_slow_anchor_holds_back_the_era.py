@@ -6,26 +6,13 @@ control no clock was slow."""
 
 import sys
 import time
-from pathlib import Path
 
+from power_cuts import HOUR, H, S, found, power_on
 from world import World, until, verdict
 
-S, H, HOUR = ["s1", "s2", "s3"], ["h1", "h2", "h3"], 3600 * 10**9
 SLOW = 0 if "control" in sys.argv else 24 * HOUR
 with World() as w:
-
-    def power_on():
-        w.start(*S)
-        for h in H:
-            w.host(h, "east")
-        until(lambda: w.status().get("steerer"), 20, "no steerer")
-
-    if "0.5.0" in sys.argv:
-        w.bin = Path("build-ci/0.5.0/build/bin").resolve()
-    w.software_clocks()
-    w.init(dict.fromkeys(S, "east"))
-    power_on()
-    w.healthy()
+    found(w)
     w.power_off("s3")
     w.jump("s2", wall=-SLOW)
     time.sleep(3)
@@ -33,7 +20,7 @@ with World() as w:
     w.jump("s2", wall=SLOW)
     for name in S + H:
         w.jump(name, counters=HOUR, wall=HOUR)
-    power_on()
+    power_on(w)
     code = w.admin("recover", "--yes", "--no-host-survived").returncode
     reads = until(lambda: all(map(w.now, H)), 10)
     verdict(not reads, f"recover exits {code}; waits: {w.status()['waits']}")

@@ -8,7 +8,7 @@ In the control s3's is right too; with `stays`, s1 stays up."""
 import sys
 import time
 
-from lead import H, S, start_hosts, upgraded_cluster_and_backup
+from lead import H, restore_s1_beside_empty_servers
 from world import World, disorder, until, verdict
 
 
@@ -20,16 +20,7 @@ class WithSlowServer(World):
 
 
 with WithSlowServer() as w:
-
-    def all_in() -> bool:
-        states = [member["state"] for member in w.status().get("members", [])]
-        return sorted(states) == ["following", "following", "steering"]
-
-    backup = upgraded_cluster_and_backup(w)
-    w.state("s1").write_bytes(backup)
-    w.start(*S)
-    start_hosts(w)
-    until(all_in, 20, "the empty servers don't catch up")
+    restore_s1_beside_empty_servers(w)
     if "stays" not in sys.argv:
         w.power_off("s1")
     time.sleep(4)

@@ -12,41 +12,15 @@ outage of 17 minutes. The control is the same without the pause."""
 
 import signal
 import sys
-import time
 from time import sleep
 
-from net import Net, until, verdict
-
-OUTAGE = 1035 * 10**9
+from countdown import Countdown
+from net import Net
 
 with Net([3], hosts=3, burst=5, drift=0) as w:
     w.up()
-    everyone = w.core + w.hosts
-    backup = {n: w.state(n).read_bytes() for n in w.core}
-
-    def power_returns():
-        w.start(*everyone)
-        until(
-            lambda: (st := w.status()).get("steerer") and st["waits"], 20, "the servers don't wait"
-        )
-        if w.admin("recover", "--yes", "--no-host-survived", t=15):
-            until(lambda: False, 0, w.said)
-
-    def lead():
-        span = until(lambda: w.now("ha1"), 60, "no new era")
-        return (span[0] - time.time_ns() - OUTAGE) / 1e9
-
-    w.off(*everyone)
-    for n in everyone:
-        w.jump(n, wall=OUTAGE)
-    power_returns()
-    sleep(1.5)
-    status = w.status()
-    until(
-        lambda: status.get("waits") and status["waits"][0]["left_ns"] < 35e9,
-        0.1,
-        f"no short wait: {status.get('waits')}",
-    )
+    countdown = Countdown(w, outage_s=1035)
+    status = countdown.begin()
     if "control" not in sys.argv:
         paused = [next(n for n in w.core if n != status["steerer"]), status["steerer"]]
         for n in paused:
@@ -54,19 +28,4 @@ with Net([3], hosts=3, burst=5, drift=0) as w:
             sleep(0.075)
         sleep(40)
         w.sig(signal.SIGCONT, *paused)
-    ahead = lead()
-    sleep(1)
-    before = len(w.bad("order"))
-
-    w.off(*everyone)
-    for n in w.core:
-        w.disk(n, backup[n])
-    power_returns()
-    until(lambda: w.now("ha1"), 60)
-    sleep(1)
-    counts = w.finish()
-    verdict(
-        ahead > 2 or counts["order"],
-        f"the era began {ahead:.1f} s ahead of the date, with {before} reads out of order; after"
-        f" the restore {counts['order']} were, by up to {counts['max_order_ms'] / 1000:.1f} s",
-    )
+    countdown.restore_and_judge()

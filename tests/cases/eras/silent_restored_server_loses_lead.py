@@ -6,20 +6,11 @@ again, before the era has begun. In the control it stays up."""
 
 import sys
 
-from lead import S, follow_status_and_judge, start_hosts, upgraded_cluster_and_backup
-from world import World, until
+from lead import follow_status_and_judge, restore_s1_beside_empty_servers
+from world import World
 
 with World() as w:
-
-    def all_in() -> bool:
-        states = [member["state"] for member in w.status().get("members", [])]
-        return sorted(states) == ["following", "following", "steering"]
-
-    backup = upgraded_cluster_and_backup(w)
-    w.state("s1").write_bytes(backup)
-    w.start(*S)
-    start_hosts(w)
-    until(all_in, 20, "the empty servers don't catch up")
+    restore_s1_beside_empty_servers(w)
     if "control" not in sys.argv:
         w.power_off("s1")
     follow_status_and_judge(w)

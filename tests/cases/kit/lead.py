@@ -9,9 +9,9 @@ import sys
 import time
 from pathlib import Path
 
-from world import BIN, disorder, until, verdict
+from power_cuts import H, S, all_in, start_hosts
+from world import BIN, World, disorder, until, verdict
 
-S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
 BACKUPS_AGE = 86_400  # in seconds
 REAL_TIME = "real-time" in sys.argv
 
@@ -20,11 +20,6 @@ def must(done, what):
     if done.returncode != 0:
         print(f"could not set the scene: {what} exits {done.returncode}: {done.stderr}")
         sys.exit(2)
-
-
-def start_hosts(w):
-    for name in H:
-        w.host(name, "east")
 
 
 def lead(w):
@@ -84,6 +79,14 @@ def upgraded_cluster_and_backup(w) -> bytes:
         print("could not set the scene: reads were out of order before the restore")
         sys.exit(2)
     return backup
+
+
+def restore_s1_beside_empty_servers(w: World) -> None:
+    backup = upgraded_cluster_and_backup(w)
+    w.state("s1").write_bytes(backup)
+    w.start(*S)
+    start_hosts(w)
+    until(lambda: all_in(w), 20, "the empty servers don't catch up")
 
 
 def follow_status_and_judge(w):

@@ -6,84 +6,8 @@ takes an id, waits, and closes everything. Its class loader is closed and collec
 job starts. From about the sixth job on, the jar can't be loaded until the JVM is restarted.
 `control`: the 12 jobs share one class loader. Needs build/java."""
 
-import os
-import subprocess
 import sys
-from pathlib import Path
 
-from local import cluster, verdict
+from java_jobs import play
 
-JOB = r"""
-public class Job {
-  public static void run(String page) {
-    try (var clock = spanclock.Clock.open(java.nio.file.Path.of(page))) {
-      clock.waitPast(clock.nextId().timeNs(), java.time.Duration.ofSeconds(5));
-    }
-  }
-}
-"""
-HOST = r"""
-import java.lang.ref.WeakReference;
-import java.net.*;
-import java.nio.file.Path;
-public class Host {
-  static int failed, collected;
-  static String first = "";
-  static void job(ClassLoader loader, String page, int number) throws Exception {
-    var worker = new Thread(() -> {
-      try {
-        loader.loadClass("Job").getMethod("run", String.class).invoke(null, page);
-      } catch (Exception error) {
-        Throwable cause = error.getCause();
-        if (!(cause instanceof LinkageError)) { error.printStackTrace(); System.exit(4); }
-        if (failed++ > 0) return;
-        first = "; the first was job " + number + ": " + cause.getClass().getSimpleName();
-        for (Throwable more : cause.getSuppressed()) first += ", " + more.getMessage();
-      }
-    });
-    worker.start();
-    worker.join();
-  }
-  public static void main(String[] words) throws Exception {
-    URL[] path = {Path.of(words[0]).toUri().toURL(), Path.of(words[1]).toUri().toURL()};
-    var shared = words.length > 3 ? new URLClassLoader(path) : null;
-    for (int number = 1; number <= 12; number++) {
-      var loader = shared != null ? shared : new URLClassLoader(path);
-      job(loader, words[2], number);
-      if (shared != null) continue;
-      loader.close();
-      var gone = new WeakReference<>(loader);
-      loader = null;
-      for (int n = 0; n < 3; n++) { System.gc(); Thread.sleep(100); }
-      if (gone.get() == null) collected++;
-    }
-    System.out.println(failed + " of 12 jobs could not load the jar (" + collected
-        + " class loaders were collected)" + first);
-    long copies = java.nio.file.Files.readAllLines(Path.of("/proc/self/maps")).stream()
-        .filter(line -> line.contains("libspanclock_jni") && line.contains("r-x")).count();
-    System.out.println(copies + " copies of the library are left");
-    System.exit(failed > 0 || collected == 12 && copies > 6 ? 3 : 0);
-  }
-}
-"""
-tools = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Path()
-jar = Path(os.environ.get("CASE_JAR", "build/java/spanclock.jar")).resolve()
-with cluster() as (folder, nodes):
-    (folder / "Job.java").write_text(JOB)
-    (folder / "Host.java").write_text(HOST)
-    if subprocess.run(
-        [tools / "javac", "-cp", jar, "-d", folder / "job", folder / "Job.java"]
-    ).returncode:
-        sys.exit(2)
-    done = subprocess.run(
-        [tools / "java", f"-Djava.io.tmpdir={folder}", "-XX:SoftRefLRUPolicyMSPerMB=0"]
-        + [folder / "Host.java", folder / "job", jar]
-        + [nodes["hosts"][0]["page"], *sys.argv[1:]],
-        capture_output=True,
-        text=True,
-        timeout=120,
-    )
-if done.returncode not in (0, 3):
-    print("could not set the scene:", done.stdout, done.stderr[-800:])
-    sys.exit(2)
-verdict(done.returncode, done.stdout.strip())
+play(shared="control" in sys.argv, may_linger=True)

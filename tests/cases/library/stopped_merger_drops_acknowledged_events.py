@@ -6,40 +6,13 @@ merger exits without printing what it holds. The second writer starts 30 ms afte
 `control`: the merger is stopped a second later."""
 
 import os
-import subprocess
 import sys
-import time
 
 from local import cluster, verdict
+from stopped_merger import stream_and_stop
 
 TRIES = 10
 with cluster() as (folder, nodes):
     os.environ["SPANCLOCK_PAGE"] = nodes["hosts"][0]["page"]
-    lost = []
-    for _ in range(TRIES):
-        with open(folder / "stream.csv", "w") as out:
-            merger = subprocess.Popen(
-                ["build/examples/stream_merger", "127.0.0.1", "0"],
-                stdout=out,
-                stderr=subprocess.PIPE,
-                text=True,
-            )
-        try:
-            port = merger.stderr.readline().split()[-1]
-            writer = f"timeout 20 build/examples/stream_writer 127.0.0.1 {port}"
-            subprocess.run(
-                f"seq 1 1000 | {writer} > {folder}/acked-1 & sleep 0.03;"
-                f" seq 1001 2000 | {writer} > {folder}/acked-2; wait",
-                shell=True,
-                stderr=subprocess.DEVNULL,
-            )
-            time.sleep("control" in sys.argv)
-        finally:
-            merger.terminate()
-            merger.wait()
-        acked = {number for path in folder.glob("acked-*") for number in path.read_text().split()}
-        if len(acked) != 2000:
-            sys.exit(2)
-        lines = (folder / "stream.csv").read_text().split()
-        lost.append(len(acked - {line.split(",")[-1] for line in lines}))
+    lost = [stream_and_stop(folder, [], linger_s="control" in sys.argv)[0] for _ in range(TRIES)]
 verdict(any(lost), f"of 2000 acknowledged events in each of {TRIES} tries, stream.csv lacks {lost}")

@@ -6,50 +6,6 @@ are back, and all hosts read. While the command runs, the link between the two s
 its packets. The command is then repeated on a sound network. Since losses are random, there are up
 to five such outages. The control has one, and loses no packet."""
 
-import sys
-import time
+from lossy_word import play
 
-from net import Net, until, verdict
-
-OUTAGE = 240
-LOSS = 0 if "control" in sys.argv else int(next(iter(sys.argv[1:]), 300))  # per mille
-
-with Net([3, 2], hosts=2, rtt_ms=12, remote=False, burst=0, drift=0.3) as net:
-    net.up()
-    net.finish()
-
-    def widths() -> dict[str, float]:
-        seen: dict[str, float] = {}
-        for _ in range(25):
-            for scope in ("cluster", "site"):
-                for site, width in net.widths(scope).items():
-                    seen[f"{site}:{scope}"] = min(seen.get(f"{site}:{scope}", width), width)
-            time.sleep(0.02)
-        return seen
-
-    def vouch() -> int:
-        down_for = OUTAGE + int(time.monotonic() - stopped) - 1
-        return net.admin("recover", "--yes", "--down-for", f"{down_for}s", t=15)
-
-    for outage in range(1, 6 if LOSS else 2):
-        net.kill(*net.core, *net.hosts)
-        stopped = time.monotonic()
-        for name in [*net.core, *net.hosts]:
-            net.jump(name, *3 * [OUTAGE * 10**9])
-        net.start(*net.core, *net.hosts)
-        until(net.whole, 20, "the servers don't come back")
-        time.sleep(3)
-        until(lambda: net.admin("steer", "transfer", "a1") == 0, 10, "a1 doesn't steer")
-        time.sleep(1)
-        before = widths()
-        net.link(["a1", "a2", "a3"], ["b1", "b2"], 2, LOSS)
-        first = vouch()
-        net.heal()
-        time.sleep(1)
-        second = vouch()
-        time.sleep(3 if max(widths().values()) >= 5 else 0)
-        after = widths()
-        print(f"outage {outage}: recover exits {first}, {second}; {before} -> {after}", flush=True)
-        if max(after.values()) >= 5:
-            break
-    verdict(max(after.values()) >= 5, f"the widest is left at {max(after.values())} ms")
+play(per_mille=300, outages=5, limit_ms=5)

@@ -3,35 +3,17 @@
 Trigger: a mistaken `recover` began an era in the west, behind a cut. The east never heard of it.
 The operator gives the west up: stops its servers, empties their data folders, and starts one. Its
 note still holds that era. In the control its machine reboots too."""
-import shutil
-import sys
+
 import time
 
+from split_west import HOSTS, WEST, found_and_cut, split_and_empty
 from world import World, until, verdict
 
-control = sys.argv[1:] == ["control"]
-EAST, WEST, HOSTS = ["e1", "e2", "e3"], ["w1", "w2"], ["h1", "h2", "h3"]
 with World(relayed=True) as w:
-    w.software_clocks()
-    w.init(dict.fromkeys(EAST, "east") | dict.fromkeys(WEST, "west"))
-    w.start(*EAST, *WEST)
-    for name in HOSTS:
-        w.host(name, "east")
-    w.healthy()
-    w.cut(WEST, EAST + HOSTS)
-    w.cut(EAST, ["outside"])
+    found_and_cut(w)
     w.power_off(*WEST)
     w.start(*WEST)
-    time.sleep(3)
-    shutil.copy(w.dir / "prod/admin.toml", w.dir / "prod/west.toml")
-    words = ("recover", "--yes", "--no-host-survived", "--trust-wall-clocks", "--timeout", 20)
-    until(lambda: w.admin(*words, config="west.toml").returncode == 0, 30, "no split")
-    time.sleep(2)
-
-    (w.power_off if control else w.kill)(*WEST)
-    for name in WEST:
-        shutil.rmtree(w.state(name).parent)
-    w.cuts.clear()
+    split_and_empty(w, "--no-host-survived", "--trust-wall-clocks")
     time.sleep(2)
     until(lambda: all(map(w.now, HOSTS)), 1, "the split harmed the east")
     w.start("w1")

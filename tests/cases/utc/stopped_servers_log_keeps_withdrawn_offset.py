@@ -4,18 +4,13 @@ Trigger: the one reference is 50 ms wrong. The operator stops its server, and th
 list, so that server's log has no withdrawal. A stamp is taken 10 s later, while hosts rightly
 refuse UTC. After 30 s a sound reference is listed. In the control the server keeps running."""
 
-import json
 import sys
 import time
 
 import references
 from references import Truth
-from sandbox import now, sh
-
-
-def settings(flags: str) -> None:
-    assert sh(f"spanclock settings set {flags} --config c/admin.toml").returncode == 0
-
+from sandbox import now
+from withdrawal import judge_conversion, settings
 
 Truth.error = [0, 0, 50_000_000]
 clock, processes = references.bring_up("iburst minpoll 0 maxpoll 0", references="s3")
@@ -31,11 +26,4 @@ if error or references.miss(clock) is not None:
 time.sleep(20)
 settings("--utc-references s2")
 time.sleep(4)
-done = sh(f"spanclock utc convert --json --log c/servers {earliest},{latest}")
-if done.returncode != 0:
-    print("`utc convert` gave no sure bounds")
-    sys.exit(0)
-utc = json.loads(done.stdout)
-miss = max(utc["earliest_ns"] - after, before - utc["latest_ns"], 0)
-print(f"`utc convert` exited 0, and its bounds missed UTC by {miss / 1e6:.1f} ms")
-sys.exit(1 if miss else 0)
+judge_conversion(earliest, latest, before, after)
