@@ -130,3 +130,5 @@ The same model read each of these, and ran none.
 | 0709b83c | `cut_off_site_goes_on` repeats a remote read that was too wide during a stall, for up to 10 s. | **Looser** by that. Any other failure of it counts. |
 | 002c966f | `WallHistory` tests slew both ways between samples, and allow a loss of 34 and 10 µs for 9 and 1. | Stricter for safety. **Looser for width,** which is [the fix's cost](bugs/steps/slews-that-cancel-misplace-a-stamp.md). Its planted bug has a new anchor. |
 | 45d6f590 | Three cases of `postgres` gain a variant or share code. Two leave `open.toml`, and four new ones join it. | As strict. |
+| 6510a718 | `one_cut_link_widens_a_site_beside_another` asks about stalls in the one look that it judges. | As for the eight above. |
+| up to 0162f3ed | A planted bug has a new anchor. `freeze-and-lag-widen-a-host-at-once` moves unchanged, and must now pass. Two new cases are open. A test of `StaleSeed` drops its count of changes, which would now expose a stray. | As strict. No assertion changed. |
