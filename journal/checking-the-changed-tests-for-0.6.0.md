@@ -132,3 +132,5 @@ The same model read each of these, and ran none.
 | 45d6f590 | Three cases of `postgres` gain a variant or share code. Two leave `open.toml`, and four new ones join it. | As strict. |
 | 6510a718 | `one_cut_link_widens_a_site_beside_another` asks about stalls in the one look that it judges. | As for the eight above. |
 | up to 0162f3ed | A planted bug has a new anchor. `freeze-and-lag-widen-a-host-at-once` moves unchanged, and must now pass. Two new cases are open. A test of `StaleSeed` drops its count of changes, which would now expose a stray. | As strict. No assertion changed. |
+| 297b9a3a | `kit/slow_reboot.py` accepts a refusal of the read after `cluster up` has stopped. O14 now says that reads fail then, and that an era may lead the date after a kill. | A changed promise, and **weaker** in that lead. Any read that succeeds is still judged. |
+| | A row of `Decide`'s table stores a frame at 20 s, not 50, and a new row begins later for one at 45 s. `OtherClocks` counts a stored frame of any era. | Stricter for safety, and still exact. |

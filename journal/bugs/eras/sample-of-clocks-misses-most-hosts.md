@@ -12,4 +12,4 @@ With 16 of 200 simulated hosts nine hours fast, no host had read again when the 
 **Why no sample will do.** One of any fixed size either misses some half of the hosts, or lets a fixed number speak for all. Counts from each server can't be added, since a host asks several.
 An exact answer needs every host's reading at the steerer, which was not tried.
 
-**Test.** The case of this name is expected to fail.
+**Test.** The case `sample_of_clocks_misses_most_hosts` is expected to fail.

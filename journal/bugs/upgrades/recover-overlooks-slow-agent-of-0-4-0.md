@@ -1,6 +1,6 @@
 # `recover --no-host-survived` overlooks a slow agent of 0.4.0
 
-Open, and known as K41. It is what [an earlier fix](../recover/recover-overlooks-slow-host.md) left.
+Open. The model that listed 0.5.0's known bugs has it as K41. It is what [an earlier fix](../recover/recover-overlooks-slow-host.md) left.
 
 **Cause.** Such an agent is silent for its whole poll, of up to a minute. Disks from before its first card don't know to listen for that long.
 
