@@ -19,6 +19,8 @@ RUNNERS = {
 OUTCOMES = {0: "right", 1: "wrong", 2: "no scene"}
 SKIP = 77  # the exit status that gives no verdict
 TIMEOUT_S = 400
+# These play four hours as fast as the machine can, which has taken from 3 to over 7 minutes.
+LONG_CASES = {"slew_keeps_pulses_numbered", "wide_reference_numbers_its_own_pulses"}
 # These saturate cores on purpose, so they would starve other cases, and be starved by them.
 # Whether the flood is strong enough to set their scene depends on the machine.
 FLOODS = {"flood_onset", "flood_past_five_ms"}
@@ -47,6 +49,10 @@ def environment() -> dict[str, str]:
     }
 
 
+def timeout_s(case: Path) -> int:
+    return 3 * TIMEOUT_S if case.stem in LONG_CASES else TIMEOUT_S
+
+
 def expected(case: Path, control: bool) -> set[str]:
     if not control and case.stem in OPEN["always"]:
         return {"wrong"}
@@ -67,8 +73,9 @@ def is_known_failure(case: Path, output: str) -> bool:
 
 def play(case: Path, control: bool) -> tuple[str, str]:
     """Gives the outcome, and all that the case printed."""
+    limit = ["timeout", "--kill-after=5", str(timeout_s(case))]  # a sandbox ignores SIGTERM
     done = subprocess.run(
-        ["timeout", str(TIMEOUT_S), *RUNNERS[case.suffix], str(case), *["control"] * control],
+        [*limit, *RUNNERS[case.suffix], str(case), *["control"] * control],
         cwd=ROOT,
         env=environment(),
         text=True,

@@ -10,7 +10,6 @@ import random
 import socket
 import struct
 import subprocess
-import sys
 import threading
 import time
 from pathlib import Path
@@ -78,12 +77,9 @@ def receiver() -> None:
 
 def skip() -> None:
     skipped[1] = HOURS
-    end = time.monotonic() + 280
-    while skipped[0] < HOURS and time.monotonic() < end:
-        time.sleep(0.1)
-    if skipped[0] < HOURS:
-        print(f"could not set the scene: only {skipped[0] // S} s were skipped")
-        sys.exit(2)
+    # Its 58,000 questions take as long as the machine needs, so only a standstill ends this.
+    while (so_far := skipped[0]) < HOURS:
+        pulses.wait_until(lambda: skipped[0] > so_far)
     references.Truth.shift = skipped[0]
     # The skip has made a wrong offset of what the cluster knew, so that is withdrawn.
     time.sleep(3)
