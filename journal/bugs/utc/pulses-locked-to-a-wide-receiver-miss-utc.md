@@ -1,7 +1,15 @@
 # Pulses that are locked to a wide receiver missed UTC
 
-Found by the tester of the fixes to PostgreSQL and UTC, a model. Open, with no fix tried.
+Found by the tester of the fixes to PostgreSQL and UTC, a model. With `rate 10` and a `lock` on a serial receiver that was 0.1 s late, within its declared 0.2 s, UTC was 0.1 s off.
 
-**Cause.** A watched start of chronyd ends the slip, whatever the error of the source that numbers the pulses.
+**Cause.** A watched start of chronyd counted as proof of the whole time, since chronyd takes no pulse while it is unsynchronized. It does take locked ones, and numbers each by the other clock.
 
-**Test.** The open case of this name.
+**Fix.** chronyd doesn't say which clocks are locked, so any other that it lists may be. `Locks` bounds the slip by twice the widest one's error, if that is over half a period. An NTP source or the cluster's UTC may bound it better.
+
+**Considered, and not built.** Refusing the start's proof where two clocks are listed. That misses pulses which are selected later, and a lock that shows its first sample after the start.
+
+**Cost.** With no `pulse_rate`, a serial receiver beside pulses makes the reference as wide as its best NTP source, or too wide to use. A listed clock with no sample keeps the reference `unsynchronized` for two of its polls after a start, unless an NTP source bears it out. No read's path changes.
+
+**What is left.** A lock that counted as dead and then comes back is unknown until its next poll. That matters only if it polls far less often than the pulses. It was not reproduced.
+
+**Tests.** The case of this name, which was open, and `LockedPulses.*`.

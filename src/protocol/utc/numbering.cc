@@ -40,7 +40,8 @@ void Numbering::follow(const Tracking& tracking, const WallReading& clock,
     const Duration further =
         std::min<Duration>(abs(ahead - ahead_), 1s) + abs(raw - *raw_) * oscillator_ppm / 1'000'000;
     wandered_ += further;
-    within_ += further;
+    heard_within_ += further;
+    started_within_ += further;
   }
   raw_ = raw;
   ahead_ = ahead;
@@ -50,13 +51,13 @@ void Numbering::follow(const Tracking& tracking, const WallReading& clock,
 // chronyd's time is `ahead` of a source's, but for what it has wandered `since`.
 void Numbering::hear(Duration ahead, Duration error, Duration since, Duration chronyds_bound) {
   if (abs(ahead) <= error + chronyds_bound + kNotableMove)
-    within_ = std::min(within_, abs(ahead) + error + since);
+    heard_within_ = std::min(heard_within_, abs(ahead) + error + since);
 }
 
 bool Numbering::vouches_for(const Tracking& tracking, const WallReading& clock,
                             const std::optional<UtcSpan>& agreed, uint32_t oscillator_ppm) {
   follow(tracking, clock, oscillator_ppm);
-  if (tracking.was_gathering) within_ = 0ns;
+  if (tracking.was_gathering) started_within_ = 0ns;
   // Fast pulses may be misnumbered within a source's error, so the narrower witness decides.
   const Duration widest = agreed ? agreed->half_width() + clock.blur : kLargestDuration;
   for (const auto& [source, changes, showed_at, taken_after] : sources_ | std::views::values) {
@@ -67,7 +68,7 @@ bool Numbering::vouches_for(const Tracking& tracking, const WallReading& clock,
     const UtcTime middle = agreed->earliest + agreed->half_width();
     hear(UtcTime{clock.wall + tracking.correction} - middle, widest, 0ns, tracking.bound);
   }
-  return within_ <= kNearlyHalfASecond;
+  return within() <= kNearlyHalfASecond;
 }
 
 }  // namespace sc

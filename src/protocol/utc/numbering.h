@@ -23,7 +23,9 @@ class Numbering {
   bool vouches_for(const Tracking& tracking, const WallReading& clock,
                    const std::optional<UtcSpan>& agreed, uint32_t oscillator_ppm);
   // While it vouches: how far chronyd's time may be from the source that bore it out best.
-  Duration within() const { return within_; }
+  Duration within() const { return std::min(heard_within_, started_within_); }
+  // The same, leaving out the source that chronyd started on, which may be pulses that are locked.
+  Duration heard_within() const { return heard_within_; }
 
  private:
   struct Source {
@@ -40,7 +42,8 @@ class Numbering {
   std::map<uint32_t, Source> sources_;
   uint32_t next_ = 0;
   Duration wandered_{};  // the most that chronyd's time has moved against UTC, back and forth
-  Duration within_ = kLargestDuration;
+  Duration heard_within_ = kLargestDuration;
+  Duration started_within_ = kLargestDuration;
   std::optional<Duration> raw_;  // of the last reply
   Duration ahead_{};             // chronyd's time then, of the raw oscillator
   UtcTime updated_;
