@@ -15,3 +15,21 @@ Each benchmark ran three times on each commit, in turn, on 32 virtual cores of a
 
 Two costs are clear: 16 kB for the agent's file, and about 25 µs of half-width on a loaded machine. We put the second down to giving up transmit stamps, but didn't time that alone.
 `order` and remote reads were not timed.
+
+## Widths
+
+Later, packet stamps came to [allow for every slew](bugs/steps/slews-that-cancel-misplace-a-stamp.md). `./dev bench read` and `./dev bench lab one-site harrowgate` ran in the same way, with a fresh seed each time.
+The second commit has all other fixes until then too.
+
+| figure | 1dc72ef2 | 002c966f |
+| --- | --- | --- |
+| `spanclock_now`, ns | 28.3, 27.4, 26.8 | 28.1, 28.1, 28.2 |
+| `spanclock_next_id`, ns | 29.5, 29.0, 29.1 | 27.6, 27.9, 28.7 |
+| one-site, median half-width, ms | 0.051, 0.050, 0.052 | 0.078, 0.079, 0.076 |
+| one-site, headline | 0.103, 0.094, 0.104 | 0.134, 0.137, 0.133 |
+| one-site, median commit wait | 0.11, 0.11, 0.11 | 0.18, 0.18, 0.17 |
+| Harrowgate, headline | 4.391, 4.276, 4.227 | 4.473, 4.489, 4.440 |
+| Harrowgate, widest | 4.444, 4.368, 4.297 | 4.604, 4.610, 4.525 |
+
+So a half-width is about 0.03 ms wider in one site, and Harrowgate's headline 0.2 ms. It stays under the promised 5 ms. Both scenarios now miss their own tighter limits, which we left as they were.
+`harrowgate-lan`, which had 4.6 to 4.7 ms, was not run, and is nearest to the promise.
