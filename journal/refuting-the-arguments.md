@@ -104,7 +104,7 @@ With no period known it is no narrower than the witness. Declared pulses of one 
 ## Packet stamps (K36; an assumption, with no bold row)
 
 No check can tell the runs apart, but a fix exists: the journal's third option is "never" wrong, and was built. It was taken out because the median half-width rose from 0.058 to 0.086 ms,
-past one-site.toml's limit. Step 4 says to keep such a fix and record its cost.
+past one-site.toml's limit. Step 4 says to keep such a fix and record its cost. [It is now back](bugs/steps/slews-that-cancel-misplace-a-stamp.md).
 
 ## Added by ce595169, during the review
 
