@@ -134,3 +134,6 @@ The same model read each of these, and ran none.
 | up to 0162f3ed | A planted bug has a new anchor. `freeze-and-lag-widen-a-host-at-once` moves unchanged, and must now pass. Two new cases are open. A test of `StaleSeed` drops its count of changes, which would now expose a stray. | As strict. No assertion changed. |
 | 297b9a3a | `kit/slow_reboot.py` accepts a refusal of the read after `cluster up` has stopped. O14 now says that reads fail then, and that an era may lead the date after a kill. | A changed promise, and **weaker** in that lead. Any read that succeeds is still judged. |
 | | A row of `Decide`'s table stores a frame at 20 s, not 50, and a new row begins later for one at 45 s. `OtherClocks` counts a stored frame of any era. | Stricter for safety, and still exact. |
+| up to 4da5c12a | `kit/skipped_hours.py` gives up after a standstill of 30 s, not after 280 s in all. Its two cases may take 1,200 s, and CI 84 minutes for 75. | Looser only in setting a scene. No verdict changes. |
+| | The guarantees drop the assumption on slews. `pulses_locked_to_a_wide_receiver_miss_utc` leaves `sometimes` unchanged. A planted bug has a new anchor. | Stricter. |
+| | how-it-works.md lets an era begin ahead of the date under `cluster up`. | **Weaker** than C59, as O14 is. |
