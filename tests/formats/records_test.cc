@@ -126,6 +126,19 @@ TEST_P(Release, AnIntactDiskThatCannotBeDecodedIsAnErrorAndNoEmptyDisk) {
   EXPECT_FALSE(out.note || out.save);
 }
 
+TEST(Disk, HasANewVersionOnlyWhileItHoldsADisproof) {
+  constexpr size_t kVersionAt = 8;
+  for (const bool votes : {false, true}) {
+    quorum::DiskRecord record{.votes = votes ? Bytes{1} : Bytes{}};
+    EXPECT_EQ(written(record).at(kVersionAt), votes ? 4 : 3);
+    record.disproofs = {2};
+    EXPECT_EQ(written(record).at(kVersionAt), 5);
+    const auto read = quorum::read_stored(written(record), {}).disk.value();
+    EXPECT_EQ(read.votes, record.votes);
+    EXPECT_EQ(read.disproofs, record.disproofs);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Samples, Release,
                          testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"));
 INSTANTIATE_TEST_SUITE_P(Samples, ReleaseWithNotes,

@@ -6,9 +6,10 @@ In the simulator two sites disproved a floor of 3 ms, on a link of 1 ms each way
 
 **Cause.** The disproof was only in the note, which a reboot clears.
 
-**Rule: the state file has it too,** and counts when there is no note. Each change is saved at once. It is a later field, so older releases skip it, and drop it when they save.
+**Rule: the state file has it too,** and counts when there is no note. Each change is saved at once. The file has version 5 meanwhile, so that no older release drops the disproof.
 
 **Cost.** A reboot no longer gives a server back a true floor that a fault of its clocks cost it. Lowering the floor and raising it again does.
+Such a server can be rolled back only once that floor has been lowered.
 
 **What stays.** A server forgets if it loses its disk, or its power before the save. The other end of the link then has to have forgotten too.
 

@@ -16,6 +16,8 @@ constexpr Magic kNoteMagic{'S', 'P', 'A', 'N', 'N', 'O', 'T', 'E'};
 constexpr uint32_t kFormat = 3;
 // The same with votes in scopes, which a release that can't read them must not drop.
 constexpr uint32_t kFormatWithVotes = 4;
+// Likewise with disproved floors, and any votes.
+constexpr uint32_t kFormatWithDisproofs = 5;
 
 Bytes wrap(const Magic& magic, uint32_t format, const auto& value) {
   Bytes bytes;
@@ -45,11 +47,11 @@ std::optional<Unwrapped> unwrap(const Magic& expected, ByteView bytes) {
 }
 
 Wait unreadable(uint32_t format) {
-  const bool known = format >= kFormat2 && format <= kFormatWithVotes;
+  const bool known = format >= kFormat2 && format <= kFormatWithDisproofs;
   return {
       known ? "the stored state is intact, but this program can't decode it"
             : fmt::format("the stored state has format {}, and this program reads formats {} to {}",
-                          format, kFormat2, kFormatWithVotes),
+                          format, kFormat2, kFormatWithDisproofs),
       format < kFormat2 ? "run the release that wrote it, or take the upgrade step in the changelog"
                         : "run the release that wrote it, or empty the data directory and restart"};
 }
@@ -57,6 +59,7 @@ Wait unreadable(uint32_t format) {
 }  // namespace
 
 Bytes written(const DiskRecord& record) {
+  if (!record.disproofs.empty()) return wrap(kDiskMagic, kFormatWithDisproofs, record);
   return wrap(kDiskMagic, record.votes.empty() ? kFormat : kFormatWithVotes, record);
 }
 Bytes written(const NoteRecord& note) { return wrap(kNoteMagic, kFormat, note); }
@@ -69,7 +72,7 @@ Digest digest_of_configuration(const std::optional<Configuration>& configuration
 Stored read_stored(ByteView disk, ByteView note) {
   Stored stored;
   if (const auto found = unwrap(kDiskMagic, disk)) {
-    if (found->format == kFormat || found->format == kFormatWithVotes)
+    if (found->format >= kFormat && found->format <= kFormatWithDisproofs)
       stored.disk = decode<DiskRecord>(found->body);
     if (found->format == kFormat2) stored.disk = disk_of_format2(found->body);
     if (!stored.disk) stored.obstacle = unreadable(found->format);
