@@ -164,11 +164,29 @@ static const char* difference_in(Entry* ledger, Snapshot snapshot) {
       name);
 }
 
-int64 restored_up_to(Snapshot snapshot) {
-  if (!read_entries(NULL, snapshot)) return kNeverUsed;
+/* The dump's ledgers that have yet to be found as it had them. */
+static List* unmatched_ledgers(Snapshot snapshot) {
+  const List* matches = read_entries("matched", snapshot);
+  const List* ledgers = read_entries("ledger", snapshot);
+  List* unmatched = NIL;
+  for (int i = 0; i < list_length(ledgers); ++i) {
+    bool is_matched = false;
+    Entry* ledger = list_nth(ledgers, i);
+    for (int j = 0; j < list_length(matches); ++j) {
+      const List* names = ((Entry*)list_nth(matches, j))->names;
+      is_matched |= strcmp(name_at(names, kTable), name_at(ledger->names, kTable)) == 0 &&
+                    strcmp(name_at(names, kSchema), name_at(ledger->names, kSchema)) == 0;
+    }
+    if (!is_matched) unmatched = lappend(unmatched, ledger);
+  }
+  return unmatched;
+}
+
+/* As restored_up_to, for these ledgers. It binds those whose tables have come since. */
+static int64 compare(const List* ledgers, Snapshot snapshot) {
   const List* ends = read_entries("end", snapshot);
-  const List* ledgers = read_entries("matched", snapshot) ? NIL : read_entries("ledger", snapshot);
   const char* difference = NULL;
+  if (read_entries("differed", snapshot)) difference = "It differed before it took other rows.";
   if (!read_entries("stamps", snapshot)) difference = "spanclock.commits was not restored.";
   if (!ends) difference = "spanclock.gaps was not restored.";
   for (int i = 0; !difference && i < list_length(ledgers); ++i)
@@ -180,11 +198,25 @@ int64 restored_up_to(Snapshot snapshot) {
   return kPartlyRestored;
 }
 
+int64 restored_up_to(Snapshot snapshot) {
+  return read_entries(NULL, snapshot) ? compare(unmatched_ledgers(snapshot), snapshot) : kNeverUsed;
+}
+
 void compare_ledgers_now(void) {
-  if (!has_manifest() || read_entries("matched", SnapshotSelf)) return;
+  if (!has_manifest() || read_entries("differed", SnapshotSelf)) return;
   PushActiveSnapshot(GetTransactionSnapshot()); /* a commit has none, and long values need one */
-  if (restored_up_to(SnapshotSelf) != kPartlyRestored) add_manifest_entry(0, 0, "dump,matched");
+  const List* ledgers = unmatched_ledgers(SnapshotSelf);
+  const bool differs = compare(ledgers, SnapshotSelf) == kPartlyRestored;
   PopActiveSnapshot();
+  if (differs) add_manifest_entry(0, 0, "dump,differed");
+  for (int i = 0; !differs && i < list_length(ledgers); ++i) {
+    const Entry* ledger = list_nth(ledgers, i);
+    if (!is_table(ledger->table)) continue; /* it may yet be restored */
+    add_manifest_entry(
+        0, 0,
+        psprintf("dump,matched,%s,%s", quote_identifier(name_at(ledger->names, kSchema)),
+                 quote_identifier(name_at(ledger->names, kTable))));
+  }
 }
 
 void republish(void) {

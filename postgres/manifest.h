@@ -42,8 +42,8 @@ static const int64 kPartlyRestored = -2;
  * holds only until the first use. */
 int64 restored_up_to(Snapshot snapshot);
 
-/* Call it before a subscription or a discard lets the ledgers change. If they match the dump, they
- * are not compared again. */
+/* Call it before a subscription or a discard lets the ledgers change. The verdict on those that
+ * are there is final. */
 void compare_ledgers_now(void);
 
 /* pg_dump leaves the extension's tables out of publications. Call it when a publication has been
