@@ -14,7 +14,9 @@ random.gauss = lambda mean, sigma: gauss(mean, sigma) - 0.1 * isinstance(mean, f
 rate = "" if "control" in sys.argv else "rate 10"
 receiver = receivers.Receiver("GPSA", "delay 0.4 noselect poll 3")
 pulses.pulsing.set()
-receivers.restart_chronyd(receiver.line + pulses.REFCLOCK.replace("prefer", f"lock GPSA {rate}"))
+# By default the receiver's last sample may be two pulses old, which is less than its period.
+lock = f"lock GPSA maxlockage 20 {rate}"
+receivers.restart_chronyd(receiver.line + pulses.REFCLOCK.replace("prefer", lock))
 pulses.wait_until(pulses.follows_pulses, 60)
 time.sleep(8)
 pulses.judge(10)
