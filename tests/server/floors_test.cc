@@ -73,6 +73,7 @@ TEST(ServerFloors, OneThatEitherKnowsToBeLoweredIsNotUsed) {
 TEST(ServerFloors, ADisproofOutlastsAChangeOfMembersAndIsPassedOn) {
   Timekeeper near = polled(11ms, 11ms, 10ms);
   const auto offered = [&](Duration floor) {
+    near.on_saved_settings(roster_with(floor)->settings);
     near.set_roster(roster_with(floor));
     Mail mail;
     near.on_message(id_of("far"), Poll{1}, kBack, mail);
@@ -88,6 +89,7 @@ TEST(ServerFloors, ADisproofEndsWhenCoordinatesLowerTheFloor) {
     const auto roster = roster_with(0ms);
     roster->settings.floors.clear();
     roster->settings.places = {{"a", 0, 0}, {"b", 0, longitude}};
+    near.on_saved_settings(roster->settings);
     near.set_roster(roster);
     Mail mail;
     near.on_message(id_of("far"), Poll{1}, kBack, mail);
@@ -127,6 +129,15 @@ TEST(ServerFloors, OneThatOnlyAPeersStatedHoldBeatsIsLeftOutOfThatExchangeAlone)
   const Report& report = std::get<ProbeReply>(mail.letters.at(1).message).report;
   EXPECT_EQ(report.links.size(), 1);
   EXPECT_TRUE(report.floors.empty());
+}
+
+TEST(ServerFloors, ADisproofOutlastsARosterThatWithholdsItsFloor) {
+  Timekeeper near = polled(11ms, 11ms, 10ms);
+  near.set_roster(roster_with(0ms));
+  near.set_roster(roster_with(11ms));
+  Mail mail;
+  near.on_message(id_of("far"), Poll{1}, kBack, mail);
+  EXPECT_EQ(std::get<PollReply>(mail.letters.at(0).message).floor, 0ms);
 }
 
 TEST(ServerFloors, ADisproofOutlastsARestart) {

@@ -8,6 +8,9 @@ In the simulator two sites disproved a floor of 3 ms, on a link of 1 ms each way
 
 **Rule: the state file has it too,** and counts when there is no note. Each change is saved at once. The file has version 5 meanwhile, so that no older release drops the disproof.
 
+**Our first form left a hole,** which a new tester, a model, found: reads were 8.5 ms out of order after a reboot during any change. A server withholds floors until it knows its roster to be saved, and took that for a lowering.
+Only saved settings now end a disproof (`ServerFloors.ADisproofOutlastsARosterThatWithholdsItsFloor`).
+
 **Cost.** A reboot no longer gives a server back a true floor that a fault of its clocks cost it. Lowering the floor and raising it again does.
 Such a server can be rolled back only once that floor has been lowered.
 
