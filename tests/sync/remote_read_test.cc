@@ -42,7 +42,7 @@ class Remote : public testing::Test {
 
   void exchange(const Outgoing& request, std::vector<Outgoing>& out) {
     ++requests;
-    const uint16_t server = request.to.port;
+    const uint16_t server = request.to.port == second_address ? 0 : request.to.port;
     if (down.contains(server) || cut_off.contains(server)) return;
     time += 30us + queued;
     const bool strayed = server < strays && stray_roster;
@@ -81,7 +81,8 @@ class Remote : public testing::Test {
 
   std::shared_ptr<Roster> roster = roster_of({{"a", 3}, {"b", 1}});
   std::shared_ptr<Roster> stray_roster;
-  uint16_t strays = 1;  // so many of the first servers have that
+  uint16_t second_address = 0;  // of the first server
+  uint16_t strays = 1;          // so many of the first servers have that
   Responder responder{server_keys()};
   Admission admission;
   std::vector<Ticket> tickets;
@@ -553,6 +554,17 @@ TEST_F(StaleSeed, AReaderThatWasIdleWaitsForTheSilentAgain) {
   time += 2s;
   EXPECT_TRUE(read());
   EXPECT_GT(silences, 0);
+}
+
+TEST_F(Remote, RareShortReadsLeaveADeadPort) {
+  roster = roster_of({{"a", 1}});
+  second_address = 1;
+  open("a", {0, 1});
+  ASSERT_TRUE(read());
+  time += 61s;
+  std::vector<Outgoing> lost;
+  reader.start(++entropy, now(), lost);
+  EXPECT_TRUE(reader.leave_port());
 }
 
 TEST_F(Remote, DeadSeedsDelayNoRareReadOfAClusterOfOne) {

@@ -8,6 +8,8 @@ In that fix's scene, sixteen threads shared a handle with timeouts of 3 ms, and 
 
 **Rule: a read that inherits tries hears all idle sockets,** before it starts and before each silence. It dates the silence from before it looked.
 
+**Our first form left a hole,** which a new tester, a model, found in 9 handles of 20. A patient read took the reply, and told the handle only when it ended. Such a read now shares any news at once.
+
 **Cost.** Two system calls for each idle socket, in such reads only.
 
 Test: the case of this name. The tester's random form ends right too.

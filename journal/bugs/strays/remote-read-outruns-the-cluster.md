@@ -13,6 +13,8 @@ Three replaced servers ran again on old disks, near the reader. The cluster was 
 
 **Cost.** A dead port is kept for up to three more tries.
 
+**Our first form caused a bug,** which a new tester, a model, found. Reads a minute apart began the tries anew each time, and kept a dead port for good. Such a read now leaves it (`Remote.RareShortReadsLeaveADeadPort`).
+
 **What stays.** A handle that has yet to hear the cluster believes strays. It asks one silent seed every 5 s.
 
 Tests: `FarCluster.*`. Both of the tester's scripts end right too.
