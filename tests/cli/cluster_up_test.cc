@@ -2,6 +2,7 @@
 #include "common/wire/codec.h"
 #include "platform/clock/software_clocks.h"
 #include "programs/cli/host.h"
+#include "programs/cli/local_cluster.h"
 #include "protocol/quorum/register.h"
 
 namespace sc::test {
@@ -161,6 +162,35 @@ TEST(ClusterUp, ReadsEndWithItAndResumeInTheSameEra) {
   cluster.up();
   EXPECT_TRUE(eventually(reads));
   EXPECT_EQ(stamp(cluster).at("timescale"), earlier.at("timescale"));
+}
+
+TEST(ClusterUp, AHangupOrAFailedStartEndsReadsTooAndPagesKeepTheirMode) {
+  const auto inherited = std::signal(SIGHUP, SIG_DFL);
+  const mode_t mask = umask(077);
+  TestCluster cluster;
+  umask(mask);
+  std::ignore = std::signal(SIGHUP, inherited);
+  const Path page = cluster.page();
+  const auto mode = status(page).permissions();
+  EXPECT_EQ(cluster.down(SIGHUP).code, 0);
+  EXPECT_FALSE(cli::read_span(page));
+  std::filesystem::remove(cluster.dir() / "servers/s2/server.keys");
+  EXPECT_TRUE(ended(spanclock({"cluster", "up", "--dir", cluster.dir()}), 1, "s2 exited"));
+  EXPECT_FALSE(cli::read_span(page));
+  EXPECT_EQ(status(page).permissions(), mode);
+}
+
+// The servers then have the time at the next start, which must still wait for it to pass the reads.
+TEST(ClusterUp, AStartThatIsCutShortKeepsTheTimeOfTheLastStop) {
+  TestCluster cluster;
+  cluster.down();
+  const auto local = must(cli::LocalCluster::load(Layout(cluster.dir())));
+  const cli::LastStop first = must(local.resume_reads());
+  const cli::LastStop second = must(local.resume_reads());
+  EXPECT_TRUE(first.latest);
+  EXPECT_FALSE(second.latest);
+  EXPECT_GT(second.above_reads, ClusterTime{});
+  EXPECT_EQ(second.above_reads, first.above_reads);
 }
 
 // Pages can be read for minutes after a kill, and after a reboot nothing shows for how long.

@@ -36,12 +36,10 @@ Json nodes_json(const Processes& processes, const char* store) {
 // From stopped to ready.
 class Launch {
  public:
-  // `above_reads`: of the last run, if that is known.
-  Launch(const LocalCluster& cluster, Supervisor& supervisor, Duration timeout,
-         std::optional<ClusterTime> above_reads)
+  Launch(const LocalCluster& cluster, Supervisor& supervisor, Duration timeout, LastStop last_stop)
       : cluster_(cluster),
         supervisor_(supervisor),
-        above_reads_(above_reads),
+        last_stop_(last_stop),
         deadline_(began_ + timeout) {}
 
   // `word` is what the folder shows of the time before.
@@ -58,8 +56,7 @@ class Launch {
     }
     if (word == Word::hosts_gone) await([&] { return time_restarted(); });
     await([&] { return scopes_steered(word); });
-    if (word == Word::hosts_gone && above_reads_)
-      await([&] { return time_is_past(*above_reads_); });
+    if (word == Word::hosts_gone) await([&] { return time_is_past(last_stop_.above_reads); });
     for (const LocalNode& host : cluster_.hosts()) hosts_.push_back(start(host));
     await([&] { return serving(); });
     await([&] { return reading(); });
@@ -126,7 +123,7 @@ class Launch {
 
   // The nodes share one wall clock. Only if that may have gone back must the new era lead it.
   Word word_for_era() const {
-    return above_reads_ ? Word::hosts_gone_no_backups : Word::hosts_gone_undated;
+    return last_stop_.latest ? Word::hosts_gone_no_backups : Word::hosts_gone_undated;
   }
 
   Result<> time_restarted() {
@@ -135,7 +132,7 @@ class Launch {
       return site.serving > 0 && site.half_width <= view_.roster.settings.refuse;
     };
     if (std::ranges::any_of(summarize_sites(view_), readable)) return {};
-    if (!above_reads_ || view_.roster.settings.feature_level >= kDatedErasLevel)
+    if (!last_stop_.latest || view_.roster.settings.feature_level >= kDatedErasLevel)
       return achieved(Recover{word_for_era()});
     const AdminResult dated = client_.run(Recover{Word::hosts_gone_walls_right}, kLookFor);
     if (dated) return {};
@@ -208,7 +205,7 @@ class Launch {
 
   const LocalCluster& cluster_;
   Supervisor& supervisor_;
-  std::optional<ClusterTime> above_reads_;
+  LastStop last_stop_;
   Steady::time_point began_ = Steady::now();
   Steady::time_point deadline_;
   bool explained_ = false;
@@ -224,6 +221,12 @@ Fd claim(const Path& folder) {
   auto lock = lock_file(folder / "lock");
   if (!lock) stop(ExitCode::failed, "{}; is this cluster up already?", lock.error());
   return std::move(*lock);
+}
+
+void shut_down(const LocalCluster& cluster, Supervisor& supervisor) {
+  supervisor.stop_all();
+  if (const auto ended = cluster.end_reads(); !ended)
+    warn(fmt::format("programs may still read the time: {}", ended.error()));
 }
 
 }  // namespace
@@ -249,14 +252,17 @@ void run_cluster_up(const ClusterUpOptions& options) {
   std::filesystem::remove(layout.folder() / "cluster.json");
   Launch launch(cluster, supervisor, options.timeout, or_stop(cluster.resume_reads()));
   const Word word = used ? Word::hosts_gone : Word::never_ran;
-  launch.run(cluster.any_host_reads() ? Word::none : word);
+  try {
+    launch.run(cluster.any_host_reads() ? Word::none : word);
+  } catch (const Stop&) {
+    shut_down(cluster, supervisor);
+    throw;
+  }
   launch.announce();
   while (!supervisor.interrupted()) {
     for (const std::string& ending : supervisor.wait(std::nullopt)) note(ending);
   }
-  supervisor.stop_all();
-  if (const auto ended = cluster.end_reads(); !ended)
-    warn(fmt::format("programs may still read the time: {}", ended.error()));
+  shut_down(cluster, supervisor);
 }
 
 }  // namespace sc::cli

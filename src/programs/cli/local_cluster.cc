@@ -22,7 +22,7 @@ constexpr int64_t kShapeVersion = 1;
 constexpr const char* kKeptPage = ".kept";  // a page as it was before its reads were ended
 
 struct EndOfReads {
-  ClusterTime horizon;  // of the newest frame on disk
+  ClusterTime horizon;  // of the newest frame on disk; 0: nodes have been started since
   ClusterTime above_reads;
 
   void fields(auto& visit) { visit(horizon, above_reads); }
@@ -180,7 +180,9 @@ Result<> LocalCluster::end_reads() const {
     const auto& found = writer.found();
     if (!found) continue;
     const std::string content = TRY(read_file(page));
-    TRY(replace_file(page.native() + kKeptPage, as_bytes(content), Sync::none));
+    const Path kept = page.native() + kKeptPage;
+    TRY(replace_file(kept, as_bytes(content), Sync::none));
+    permissions(kept, status(page).permissions());
     TRY(writer.name_clock(found->clock));
     PerScope<DelayedSlot> empty;
     for (const Scope scope : kScopes)
@@ -198,17 +200,17 @@ Result<> LocalCluster::end_reads() const {
   return {};
 }
 
-Result<std::optional<ClusterTime>> LocalCluster::resume_reads() const {
+Result<LastStop> LocalCluster::resume_reads() const {
   const auto noted = TRY(read_file_if_present(end_file()));
-  auto end = noted ? decode<EndOfReads>(*noted) : std::nullopt;
-  if (end && end->horizon != TRY(newest_horizon())) end.reset();
-  std::filesystem::remove(end_file());
-  TRY(sync_folder(layout_.folder()));
+  const EndOfReads end = decode<EndOfReads>(noted.value_or(Bytes{})).value_or(EndOfReads{});
+  const bool latest = end.horizon != ClusterTime{} && end.horizon == TRY(newest_horizon());
+  // The time stays noted, since this start may be cut short before the new era has passed it.
+  if (noted) TRY(replace_file(end_file(), encode(EndOfReads{{}, end.above_reads}), Sync::durable));
   for (const Path& kept : files_in(runtime_dir(), kKeptPage)) {
-    if (end) std::filesystem::rename(kept, Path(kept).replace_extension());
+    if (latest) std::filesystem::rename(kept, Path(kept).replace_extension());
     std::filesystem::remove(kept);
   }
-  return end ? std::optional{end->above_reads} : std::nullopt;
+  return LastStop{end.above_reads, latest};
 }
 
 Result<std::vector<Member>> LocalCluster::members() const {

@@ -28,6 +28,12 @@ struct LocalNode {
   Path store;  // a server's data folder, or a host's page
 };
 
+// The last stop that ended all reads.
+struct LastStop {
+  ClusterTime above_reads;  // up to then; 0: there was none
+  bool latest = false;      // no node has run since
+};
+
 class LocalCluster {
  public:
   static bool found_in(const Layout& layout);
@@ -48,8 +54,8 @@ class LocalCluster {
   // Once its nodes have stopped. Makes every page refuse, and notes a time above all reads, so that
   // an era after a reboot need not trust the wall clock. It fails if some node still runs.
   Result<> end_reads() const;
-  // Before any node starts. Undoes that, and gives the time, unless servers have steered since.
-  Result<std::optional<ClusterTime>> resume_reads() const;
+  // Before any node starts. Undoes that, unless servers have steered since.
+  Result<LastStop> resume_reads() const;
   // Whether any page in the runtime folder still gives time.
   bool any_host_reads() const;
 

@@ -3,11 +3,17 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <csignal>
 
 namespace sc::cli {
 namespace {
 
 constexpr Duration kTimeToStop = 3s;
+
+bool is_ignored(int signal) {
+  struct sigaction action{};
+  return sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+}
 
 std::string last_line(const Path& log) {
   std::string text = read_file(log).value_or("");
@@ -49,7 +55,8 @@ void Supervisor::dismiss(const Process* process) {
 std::vector<std::string> Supervisor::wait(std::optional<Duration> timeout) {
   wait_readable(signals_.fd(), timeout);
   while (const auto signal = signals_.next()) {
-    interrupted_ = interrupted_ || signal == SIGINT || signal == SIGTERM;
+    const bool hung_up = signal == SIGHUP && !is_ignored(SIGHUP);  // as it is under `nohup`
+    interrupted_ = interrupted_ || signal == SIGINT || signal == SIGTERM || hung_up;
   }
   std::vector<std::string> ended;
   while (const auto pid = ended_child()) {

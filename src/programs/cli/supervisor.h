@@ -35,7 +35,7 @@ class Supervisor {
 
  private:
   // SIGPIPE is here so that a reader that leaves after "ready" doesn't end the cluster.
-  Signals signals_{SIGINT, SIGTERM, SIGCHLD, SIGPIPE};
+  Signals signals_{SIGINT, SIGTERM, SIGHUP, SIGCHLD, SIGPIPE};
   std::list<Process> processes_;
   bool interrupted_ = false;
 };
