@@ -231,6 +231,8 @@ TEST(Decide, FollowsTheTable) {
      begins_at(kBound + 1s)},
     {"but frames go on for a while after them", 0s, kWait + 1min, {walls_in_1970, no_other_clock, hosts_stored(45s)},
      begins_at(kBound + 25s)},
+    {"a frame that the disks allow casts no doubt on the date", 20s, 5s, {hosts_stored(45s), trust},
+     begins_at(25s)},
     {"they bound the reads that a backup missed", 1h, 0s, {hosts_stored(1h + 2s)}, waits(kBound - 18s)},
     {"which a word skips if the date fits them", 1h, 5s, {hosts_stored(1h), no_host}, begins_at(1h + 5s)},
     {"but not if it has gone back", 1h, 5s, {hosts_stored(2h), trust}, waits(kWait + 45s)},

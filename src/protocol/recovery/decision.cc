@@ -59,7 +59,8 @@ class Outlook {
     const ClusterTime steered = std::max(floor.saved_horizon, newest_);
     if (steered != ClusterTime{}) bound_ = beyond_reads(era_, steered);
     const ClusterTime covered = std::max(steered - LastEra::kRenewal, ClusterTime{});
-    if (stall.of_cluster && stall.clocks.stored > covered) cover_missed_frames(stall.clocks);
+    if (stall.of_cluster && stall.clocks.stored > covered)
+      cover_missed_frames(stall.clocks, steered);
     if (floor.horizon != ClusterTime{}) gain_ = gain_over(date_ - floor.horizon, era_);
     if (stall.other_date) doubt_ = std::max(*stall.other_date - carried_excess(era_) - date_, 0ns);
     heed(stall.clocks, std::max(stall.lead.value_or(floor.lead.value_or(0ns)), 0ns));
@@ -117,13 +118,15 @@ class Outlook {
       date_ = std::max(date_, missed);
   }
 
-  // The disks may be old copies, so the hosts' files give the bound. If the date fits them once its
-  // lag is waited out, it only has to pass that bound, and an operator's word vouches that it
-  // needn't.
-  void cover_missed_frames(const OtherClocks& others) {
-    frames_missed_ = true;
-    newest_ = std::max(newest_, others.stored);
-    if (date_was_past(newest_ - std::max(others.usual - stall_->wall, 0ns))) return;
+  // The disks may be old copies, so the hosts' files give the bound. If they surely are, and the
+  // date fits those files once its lag is waited out, it only has to pass that bound, and an
+  // operator's word vouches that it needn't.
+  void cover_missed_frames(const OtherClocks& others, ClusterTime steered) {
+    if (others.stored > steered) {
+      frames_missed_ = true;
+      newest_ = others.stored;
+      if (date_was_past(newest_ - std::max(others.usual - stall_->wall, 0ns))) return;
+    }
     bound_ = beyond_stored_;
     ahead_ = std::max(ahead_, LastEra::kRenewal);
   }
