@@ -567,6 +567,19 @@ TEST_F(Remote, RareShortReadsLeaveADeadPort) {
   EXPECT_TRUE(reader.leave_port());
 }
 
+TEST_F(Remote, ASitesOnlyServerIsNotAskedDuringACanvass) {
+  roster = roster_of({{"a", 1}, {"b", 1}, {"c", 1}});
+  ASSERT_TRUE(read());
+  cut_off = {1, 2};
+  std::vector<Outgoing> out;
+  reader.start(++entropy, now(), out);
+  for (size_t n = 0; n < out.size(); ++n) exchange(Outgoing{out[n]}, out);
+  out.clear();
+  time += reader.patience();
+  reader.on_silence(now(), out);
+  EXPECT_TRUE(out.empty());
+}
+
 TEST_F(Remote, DeadSeedsDelayNoRareReadOfAClusterOfOne) {
   roster = roster_of({{"a", 1}});
   down = {1, 2};
