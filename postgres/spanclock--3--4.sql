@@ -242,7 +242,8 @@ STABLE LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     UNION ALL SELECT pnpubid FROM pg_publication_namespace WHERE pnnspid = relnamespace)
 $$;
 -- Whatever the defaults are.
-GRANT EXECUTE ON FUNCTION spanclock.tally, spanclock.manifest_of_dump TO PUBLIC;
+GRANT EXECUTE ON FUNCTION spanclock.tally, spanclock.manifest_of_dump, spanclock.is_on_new_timeline
+  TO PUBLIC;
 
 -- The marker among the stamps comes first, since it says that a manifest is due. The one among the
 -- gaps comes last, since it says that they and the manifest are all there.

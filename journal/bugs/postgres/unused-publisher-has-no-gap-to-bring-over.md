@@ -13,3 +13,6 @@ Found by the tester of clients, a model. A promoted standby that lacked a commit
 **Left.** Only the manual's step covers a publisher that doesn't answer, is below version 3, is replaced by `ALTER SUBSCRIPTION ... CONNECTION`, or is a restore that has yet to find a part missing.
 
 **Test.** The case `unused_publisher_has_no_gap_to_bring_over`.
+
+**Mended since.** A tester of the fix, a model, found two faults. Default privileges could keep the subscription's login from asking, so version 4 grants that function to all: `default_privileges_hide_the_publishers_gap`.
+Under version 3 they still can. And the warning's hint named the gap by its start, which a gap copied from the publisher may share. It now says to delete first and copy afterwards; no test covers that wording.
