@@ -138,6 +138,7 @@ The same model read each of these, and ran none.
 | | The guarantees drop the assumption on slews. `pulses_locked_to_a_wide_receiver_miss_utc` leaves `sometimes` unchanged. A planted bug has a new anchor. | Stricter. |
 | | how-it-works.md lets an era begin ahead of the date under `cluster up`. | **Weaker** than C59, as O14 is. |
 | f538cfdc | The test of a foreign disk uses format 6, since 5 now exists. | As strict. |
+| up to c6d7abec | `overlapping_reads_bury_a_late_reply` adds five handles with a patient read. Two tests of `ServerFloors` also save the lowered settings, as the product now requires. One new case is in `sometimes`. | As strict, or stricter. No assertion is lost. |
 
 `pulses_locked_to_a_wide_receiver_miss_utc` then set no scene in 13 runs of 20. chronyd takes a locked pulse only if the receiver's last sample is under two pulses old, and that came every 0.5 s.
 The checker gave it `maxlockage 20`. It then ended right in 20 runs of 20, and 0.5.0 missed UTC by 99.8 ms in two of two.
