@@ -10,6 +10,7 @@ Found by the tester of the fixes to PostgreSQL and UTC, a model. With `rate 10` 
 
 **Cost.** With no `pulse_rate`, a serial receiver beside pulses makes the reference as wide as its best NTP source, or too wide to use. A listed clock with no sample keeps the reference `unsynchronized` for two of its polls after a start, unless an NTP source bears it out. No read's path changes.
 
-**What is left.** A lock that counted as dead and then comes back is unknown until its next poll. That matters only if it polls far less often than the pulses. It was not reproduced.
+**Holes in the first fix,** found by its tester, a model. A lock that got its first fix after counting as dead gave wrong UTC for good, since the cluster's UTC then bore it out. So the wait for a sample begins again whenever chronyd selects another source (`late_lock_misnumbers_pulses_for_good`).
+And the slip padded only chronyd's time, so a step uncovered it. It now pads the measurements too (`step_uncovers_locked_pulses`).
 
 **Tests.** The case of this name, which was open, and `LockedPulses.*`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace sc {
 namespace {
@@ -13,6 +14,7 @@ constexpr int kPollsUntilDead = 2;
 }  // namespace
 
 void Locks::on_source(uint32_t index, const SourceReply& source, Duration now) {
+  now_ = now;
   if (!source.listed) {
     sources_.erase(sources_.lower_bound(index), sources_.end());
     count_ = std::min(count_.value_or(index), index);
@@ -26,11 +28,14 @@ void Locks::on_source(uint32_t index, const SourceReply& source, Duration now) {
 }
 
 void Locks::on_unsynchronized() {
-  if (was_synchronized_) *this = {};
+  if (selected_) *this = {};
 }
 
 Duration Locks::slip_of(const Tracking& tracking) {
-  was_synchronized_ = true;
+  // Locked pulses are selected just as their lock comes to life, before it shows a sample.
+  if (std::exchange(selected_, tracking.source) != tracking.source) {
+    for (auto& [index, one] : sources_) one = {one.last, now_};
+  }
   const auto sources = sources_ | std::views::values;
   if (std::ranges::any_of(sources, [&](const Source& one) {
         return one.last.id == tracking.source && !one.last.is_clock;

@@ -30,7 +30,8 @@ class Locks {
 
   std::map<uint32_t, Source> sources_;
   std::optional<uint32_t> count_;
-  bool was_synchronized_ = false;
+  std::optional<uint64_t> selected_;
+  Duration now_{};
 };
 
 }  // namespace sc
