@@ -44,13 +44,16 @@ std::pair<CLI::App&, Options&> add_command(CLI::App& parent, void (*run)(const O
 // Admits only decimal digits, and drops leading zeros, after which CLI11 would read octal.
 CLI::Validator decimal();
 
+template <class T>
+concept WholeNumber = std::integral<T> && !std::same_as<T, bool>;
+
 // `form` is how the help shows the value.
 template <class Target>
 CLI::Option* add_value(CLI::App& command, const char* name, const char* form, Target& target,
                        const char* help) {
   CLI::Option* option = command.add_option(name, target, help)->type_name(form);
-  constexpr bool kWhole = std::integral<Target> || requires {
-    requires std::integral<std::remove_reference_t<decltype(*target)>>;
+  constexpr bool kWhole = WholeNumber<Target> || requires {
+    requires WholeNumber<std::remove_reference_t<decltype(*target)>>;
   };
   return kWhole ? option->transform(decimal()) : option;
 }
