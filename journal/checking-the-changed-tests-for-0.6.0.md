@@ -142,3 +142,15 @@ The same model read each of these, and ran none.
 
 `pulses_locked_to_a_wide_receiver_miss_utc` then set no scene in 13 runs of 20. chronyd takes a locked pulse only if the receiver's last sample is under two pulses old, and that came every 0.5 s.
 The checker gave it `maxlockage 20`. It then ended right in 20 runs of 20, and 0.5.0 missed UTC by 99.8 ms in two of two.
+
+### The checker's own changes
+
+Another model read these, and wrote none of them.
+
+| commit | verdict |
+| --- | --- |
+| eedfba53 | Stricter in all three. |
+| dbd5a4e1 | Read as the lines that only one side has. The scenes' waits, counts and limits became arguments with the same values. |
+| 9596f785 | `maxlockage` lets chronyd take the pulses at any phase. The verdict is unchanged. |
+
+Nobody else checked the last change to `kit/world.py`, which leaves out a line that its recorder is still writing.

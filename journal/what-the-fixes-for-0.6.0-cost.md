@@ -32,4 +32,6 @@ The second commit has all other fixes until then too.
 | Harrowgate, widest | 4.444, 4.368, 4.297 | 4.604, 4.610, 4.525 |
 
 So a half-width is about 0.03 ms wider in one site, and Harrowgate's headline 0.2 ms. It stays under the promised 5 ms. Both scenarios now miss their own tighter limits, which we left as they were.
-`harrowgate-lan`, which had 4.6 to 4.7 ms, was not run, and is nearest to the promise.
+
+`harrowgate-lan`, which had 4.6 to 4.7 ms on an idle machine, is nearest to the promise. It ran on a guest whose cores waited 35 to 869 s a run for their host, and both commits passed 5 ms in every run.
+Its headline was 7.01, 5.47 and 5.70 ms at 1dc72ef2, and 6.39, 5.75 and 5.96 at 4da5c12a. So we don't know whether it still keeps 5 ms on an idle machine.

@@ -9,8 +9,10 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Reads resumed, wrong, once clocks that had gone back caught up](eras/clocks-back-reads-resume-wrong.md)
 - [`cluster up` vouched for a wall clock that had gone back](eras/cluster-up-vouches-for-a-slow-wall-clock.md)
 - [An era began below old stamps, beside a wall clock that was hours ahead](eras/era-from-a-backup-beside-a-far-wall-clock.md)
+- [Every wall clock was slow after a restore](eras/every-wall-clock-slow-after-a-restore.md)
 - [A restored lead was added to another clock than it was measured against](eras/floors-lead-is-added-to-another-clock.md)
 - [A freeze starts an era ahead of the date](eras/freeze-starts-era-ahead-of-date.md)
+- [A fresh backup hid the hosts' last frames](eras/fresh-backup-hides-the-hosts-frames.md)
 - [A host rejected a restored cluster for good](eras/host-rejects-the-era-after-a-restore.md)
 - [A backup missed an era that led the date](eras/hosts-date-the-era-that-a-backup-missed.md)
 - [Hosts that couldn't read asked every site through the wait for an era](eras/hosts-flood-servers-that-wait-for-an-era.md)
@@ -21,10 +23,12 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A restored lead was lost with the one server that had the backup](eras/lead-stays-with-one-server.md)
 - [A long stop of all processes ended the era if one host was new](eras/long-stop-of-processes-ends-era.md)
 - [A long stop ended the era if no host had kept its span](eras/long-stop-without-old-hosts-ends-era.md)
+- [Two mended hosts put an era a day ahead of the date](eras/mended-hosts-put-the-era-ahead.md)
 - [Originals at other addresses than their copies still went on in an ended era](eras/moved-back-originals-go-on-in-an-ended-era.md)
 - [`recover` called the newest backup an old copy](eras/newest-backup-is-called-an-old-copy.md)
 - [The last disks written gave way, and their horizon with them](eras/newest-disks-give-up-their-horizon.md)
 - [A server forgot a time that it had just regained](eras/note-keeps-lapsed-span.md)
+- [A host that went off early voided a missed lead of over an hour](eras/one-host-bears-out-a-long-missed-lead.md)
 - [One new host cancelled the word of three old ones](eras/one-new-host-voids-three-witnesses.md)
 - [One restored disk lost the lead](eras/one-restored-disk-loses-lead.md)
 - [One server's slow wall clock passed for a lead](eras/one-slow-wall-clock-passes-for-a-lead.md)
@@ -34,10 +38,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Servers that are moved and moved back can give wrong spans](eras/originals-go-on-unheard-by-hosts.md)
 - [A pause is saved as a scope's lead, and leaves the scope wide](eras/pause-puts-scopes-era-ahead-of-date.md)
 - [A pause starts an era ahead of the date](eras/pause-starts-era-ahead-of-date.md)
+- [A read after `cluster up` had ended was ahead of the next era](eras/read-after-cluster-up-ends-is-ahead.md)
 - [A refuted word shortens a scope's wait for an era](eras/refuted-word-shortens-a-scopes-wait.md)
 - [A remote read returned the time of an era that had ended](eras/remote-read-of-ended-era.md)
 - [A restore that no host could expose gave wrong spans](eras/restore-beside-cut-off-hosts.md)
 - [Restored disks passed for current ones, beside servers that knew better](eras/restored-disks-pass-for-current.md)
+- [The sample of clocks can miss what most hosts show](eras/sample-of-clocks-misses-most-hosts.md)
+- [A second restore ignored the hosts' frames](eras/second-restore-ignores-the-hosts-frames.md)
+- [A second start from old disks lowers the epoch](eras/second-start-from-old-disks-lowers-the-epoch.md)
 - [Starting the servers before the agents left all hosts wide](eras/servers-before-agents-stay-wide.md)
 - [Servers forgot, capped or miscounted the clocks that showed theirs to be slow](eras/servers-forget-other-clocks.md)
 - [A slow host kept restarted servers from making frames](eras/slow-host-holds-restarted-servers.md)
@@ -46,6 +54,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A backup missed what the oscillators gained in a long stop](eras/time-resumes-ahead-of-the-date.md)
 - [A host that counted as rebooted read again](eras/too-wide-host-reads-again.md)
 - [`--trust-wall-clocks` was taken on the files from `init`](eras/trust-wall-clocks-on-init-disks.md)
+- [`recover --trust-hosts` held back a new era](eras/trusting-the-hosts-holds-back-an-era.md)
 
 ## feeds
 
@@ -60,6 +69,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## floors
 
+- [`--floors-hold-on-all-paths` refused `true` and `false`](floors/all-paths-flag-refuses-true-and-false.md)
 - [A beaten floor held a host at a wide site](floors/beaten-floor-holds-host-at-wide-site.md)
 - [A jump back and forward again costs a true floor](floors/brief-jump-costs-the-floor-for-good.md)
 - [Corrected coordinates stayed unused](floors/corrected-coordinates-stay-unused.md)
@@ -72,6 +82,8 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [One fast server cost the cluster its floor](floors/one-fast-server-costs-cluster-its-floor.md)
 - [Jitter on the way out alone still restored a floor](floors/one-way-jitter-restores-disproved-floor.md)
 - [Quick replies restored a disproved floor](floors/quick-replies-restore-disproved-floor.md)
+- [A reboot restores a server's disproved floor](floors/reboot-restores-a-servers-disproved-floor.md)
+- [A reboot restores a disproved floor](floors/reboot-restores-disproved-floor.md)
 - [A reused address disproved a true floor](floors/reused-address-disproves-true-floor.md)
 - [A restart forgot a second disproved floor](floors/second-disproved-floor-forgotten-at-restart.md)
 - [Each freeze of a host cost it a true floor for longer](floors/second-freeze-costs-the-floor.md)
@@ -126,6 +138,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A data folder on NFS stopped an upgraded server](installation/data-folder-on-nfs-stops-server.md)
 - [`--` hid the real fault in a command line](installation/double-dash-hides-the-fault.md)
 - [`found` was taken twice through a symbolic link](installation/found-through-symlink.md)
+- [The holder of ports swallowed requests](installation/holder-swallows-requests.md)
 - [A server whose reload hung ignored SIGTERM](installation/hung-reload.md)
 - [A leading zero meant octal](installation/leading-zero-means-octal.md)
 - [A local user can take a server's port](installation/local-user-takes-servers-port.md)
@@ -152,6 +165,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`key issue` named removed servers as seeds](keys/key-issue-dead-seeds.md)
 - [`member add` handed out retired keys](keys/member-add-revives-retired-keys.md)
 - [A removed server vouched for a folder with retired keys](keys/removed-server-vouches-for-old-keys.md)
+- [A server that was started under a former name had retired keys](keys/restore-under-a-former-name-has-retired-keys.md)
 - [After the servers' reboots, `retire` cut off a host of 0.3.0](keys/retire-after-reboot-cuts-old-host-off.md)
 - [An empty list passed for a complete one](keys/retire-after-restart-cuts-host-off.md)
 - [`key rotate retire` cuts off a machine that seldom reads](keys/retire-cuts-off-rare-remote-reader.md)
@@ -168,12 +182,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 ## kubernetes
 
 - [A broken search domain keeps an uninstalled server running](kubernetes/broken-search-domain-keeps-uninstalled-server.md)
+- [The chart's rotation of keys stopped without its first server](kubernetes/charts-rotation-stops-without-first-server.md)
 - [The namespace of a cluster without a majority could not be deleted](kubernetes/helm-broken-namespace-never-goes.md)
 - [The chart's chronyd never restarted after a kill](kubernetes/helm-chronyd-stale-pid.md)
 - [Waiting pods gave up together](kubernetes/helm-disk-blip-stops-waiting-servers-together.md)
 - [An outage of DNS let a waiting server stop](kubernetes/helm-dns-outage-stops-waiting-server.md)
 - [A server whose disk hung never ended](kubernetes/helm-hung-server-never-stops.md)
 - [Keys couldn't be rotated by the chart's manual](kubernetes/helm-key-rotation-cannot-go-on.md)
+- [A long node name stopped the chart's agent](kubernetes/helm-long-node-name-stops-agent.md)
 - [Deleting the chart's namespace took a week](kubernetes/helm-namespace-deletion-hangs.md)
 - [A change of pageFolder stranded readers](kubernetes/helm-page-folder-strands-readers.md)
 - [A quick reinstall left the old servers waiting for ever](kubernetes/helm-quick-reinstall-never-ends.md)
@@ -203,6 +219,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A missing id beside a found one was taken for a list](ledgers/missing-id-beside-found-one-is-a-list.md)
 - [Mixed kinds of event slowed `order` tenfold](ledgers/mixed-events-slow-order.md)
 - [Valid CSV with a note of two lines was refused](ledgers/note-between-spans-is-refused.md)
+- [A quoted note with a number on a line of its own is refused](ledgers/note-with-a-number-is-refused.md)
 - [One id with a space hid every list in `after`](ledgers/odd-id-hides-lists.md)
 - [`order` hung if it couldn't make its threads](ledgers/order-hangs-at-thread-limit.md)
 - [`order` ignored an id's `unique`](ledgers/order-ignores-unique.md)
@@ -217,6 +234,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A file that was written anew during the check was proved](ledgers/replaced-ledger-is-proved.md)
 - [`order --stamp-field` related the stamps of two sites](ledgers/stamp-field-relates-two-sites.md)
 - [The zeros of a failed read were taken for a time](ledgers/stamp-field-takes-zeros-for-a-time.md)
+- [Stray quotes beside a line break hid an event](ledgers/stray-quotes-beside-line-break-hide-event.md)
 - [A wide site span hid a contradiction](ledgers/wide-site-hides-contradiction.md)
 - [A window hid a repeated `seq` or id](ledgers/window-hides-repeated-seq.md)
 
@@ -226,6 +244,9 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Servers believe one liar on a change that was never saved](liars/lost-change-leaves-servers-unmasked.md)
 - [Hosts kept a roster that the cluster never saved](liars/lost-change-stays-with-hosts.md)
 - [An old dispute outvoted sound servers](liars/old-dispute-outvotes-sound-servers.md)
+- [Overlapping reads bury a late reply](liars/overlapping-reads-bury-a-late-reply.md)
+- [Short timeouts add up to a silence](liars/short-timeouts-add-up-to-a-silence.md)
+- [A second server that was 10 ms late made a remote read wait for far sites](liars/slow-second-server-makes-a-remote-read-wait.md)
 - [A sound server was blamed for a peer's clock](liars/sound-server-blamed-for-peers-clock.md)
 - [A new reader took one stale server's word on the roster](liars/stale-seed-is-believed-alone.md)
 - [A steerer whose counter jumped by 19 years made no frames](liars/steerers-far-counter-stops-frames.md)
@@ -241,10 +262,12 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A C++ timeout of `seconds::max()` ran out at once](library/cpp-longest-timeout-runs-out-at-once.md)
 - [A cut page ends a reader that blocks SIGBUS](library/cut-page-ends-masked-reader.md)
 - [A page that was cut short gave a span in 1970, or ended the reader](library/cut-page-gives-wrong-span.md)
+- [A deleted page fails `read_all` and `scope_name` for a moment](library/deleted-page-fails-read-all-and-scope-name.md)
 - [A deleted page failed the reads of other threads](library/deleted-page-fails-reads-of-other-threads.md)
 - [A watchdog stayed on a deleted page, and missed doubtful windows](library/doubtful-misses-a-new-page.md)
 - [A fake clock called a scope that it lacks `NOT_SYNCED`](library/fake-clock-calls-a-lacking-scope-not-synced.md)
 - [A thread's first id ended a process that had no memory](library/first-id-aborts-without-memory.md)
+- [A first remote read outwaits its timeout](library/first-remote-read-outwaits-its-timeout.md)
 - [gold could not link the carried library](library/gold-cannot-link-carried-library.md)
 - [A thread that was held up erased its handle's memory of a step](library/held-up-thread-erases-readers-memory.md)
 - [An idle handle counted a covered step twice](library/idle-handle-counts-covered-step-again.md)
@@ -276,6 +299,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A Rust `staticlib` lacked the carried library](library/rust-staticlib-lacks-the-library.md)
 - [A waker's panic hung all later Rust waits](library/rust-waker-panic-hangs-later-waits.md)
 - [A second class loader can't use the jar beside a `noexec` temporary folder](library/second-class-loader-fails-on-read-only-tmp.md)
+- [Short reads cost patient ones the other site](library/short-reads-cost-patient-ones-the-other-site.md)
 - [A small jump made a handle forget what its clocks had done](library/small-jump-erases-readers-memory.md)
 - [A statically linked Go program aborted before `main`](library/static-go-program-aborts-at-start.md)
 - [A step back made a handle cover an earlier step twice](library/step-back-counts-covered-step-again.md)
@@ -383,6 +407,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A hand-made trigger dropped committed rows](postgres/before-trigger-drops-rows.md)
 - [A brief jump of a host's clocks stopped commits for minutes](postgres/brief-jump-stops-commits-for-minutes.md)
 - [COMMIT failed although it had committed](postgres/cancel-reports-failure-after-commit.md)
+- [A dump's checksum covered unrelated columns](postgres/checksum-covers-unrelated-columns.md)
 - [A refused restore stopped all commits](postgres/clean-restore-stops-commits.md)
 - [Stamps were deleted while their rows were attached again](postgres/cleanup-beside-reattach-loses-stamps.md)
 - [Reading the clock ended a subscriber's restore before its triggers came](postgres/clock-before-post-data-ends-restore.md)
@@ -396,6 +421,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Deleting stamps failed beside DDL](postgres/deleting-stamps-fails-beside-ddl.md)
 - [Deleting a stamp ran an owner's code as the superuser](postgres/deleting-stamps-runs-owners-code.md)
 - [DISCARD ALL let a snapshot pass a proposal](postgres/discard-all-drops-the-floor.md)
+- [A discard deadlocked with a subscription's worker](postgres/discard-deadlocks-where-snapshots-were-given.md)
 - [A discard missed a snapshot from a jump](postgres/discard-misses-snapshot-from-a-jump.md)
 - [A crash undid a discard that a snapshot had shown](postgres/discard-undone-by-crash.md)
 - [A discard without a clock refused nothing](postgres/discard-without-clock-refuses-nothing.md)
@@ -409,7 +435,11 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A dump beside a discard had neither the rows nor the gap](postgres/dump-beside-discard-loses-rows-and-gap.md)
 - [A dump beside ADD ATTRIBUTE didn't restore](postgres/dump-beside-new-attribute-loses-rows.md)
 - [A dump beside a rename has other rows](postgres/dump-beside-rename-changes-rows.md)
+- [A dump hid a gap that a writer had deleted](postgres/dump-hides-a-writers-deleted-gap.md)
+- [A former subscriber's dump had no gap](postgres/dump-of-former-subscriber-has-no-gap.md)
 - [A dump split a prepared transfer](postgres/dump-splits-prepared-transfer.md)
+- [An earlier release's dump answered for later commits](postgres/earlier-releases-dump-answers-for-lost-commits.md)
+- [A takeover under an earlier release left no gap](postgres/earlier-releases-takeover-has-no-gap.md)
 - [Commits from before a subscription stop it](postgres/early-commits-stop-subscription.md)
 - [An empty ledger lost txn, and the dump didn't restore](postgres/empty-ledger-without-txn-breaks-restore.md)
 - [A restore that has ended takes no publisher's rows](postgres/ended-restore-stops-subscription.md)
@@ -435,6 +465,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Ordinary roles discarded the past, reopened gaps and stopped commits](postgres/ordinary-roles-write-own-tables.md)
 - [An owner's code changed a snapshot from inside a command](postgres/owners-code-inside-ddl.md)
 - [A parallel restore deadlocked](postgres/parallel-restore-deadlocks.md)
+- [A parallel restore ran a user's trigger on restored rows](postgres/parallel-restore-fires-row-trigger.md)
 - [One ledger's dump left its rows without stamps](postgres/partial-restore-leaves-rows-unstamped.md)
 - [A plan that was made beside an ATTACH stayed stale](postgres/plan-made-beside-attach-stays-stale.md)
 - [A prepared CREATE TABLE stopped a ledger's writers](postgres/prepared-ddl-stops-ledger-writes.md)
@@ -449,17 +480,22 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A role with no grants stopped all snapshots](postgres/reader-blocks-all-snapshots.md)
 - [Reading the clock stopped a subscriber that was seeded from a dump](postgres/reading-the-clock-stops-seeded-subscriber.md)
 - [A recovery after pg_upgrade had no gap](postgres/recovery-after-upgrade-has-no-gap.md)
+- [A dropped extension closed a later subscriber's past](postgres/recreated-extension-closes-subscribers-past.md)
 - [A refresh counted as taking over](postgres/refresh-counts-as-taking-over.md)
 - [A subscriber lost a commit that had failed](postgres/refused-commit-is-lost-on-subscriber.md)
 - [A migration that renamed a value and then added a column was refused](postgres/rename-then-new-column-is-refused.md)
 - [Reopening a gap beside `use_scope` took an older one](postgres/reopening-beside-use-scope-takes-older-gap.md)
 - [Reopening a gap reopened older ones](postgres/reopening-gap-reopens-older-ones.md)
+- [Reopening a standby made with `cp` reopened a backup's gap](postgres/reopening-on-cold-standby-takes-a-copys-gap.md)
 - [Reopening a promotion reopened a backup's gap too](postgres/reopening-takes-a-copys-gap.md)
+- [Reopening a promotion reopened a template's copy too](postgres/reopening-takes-a-templates-gap.md)
 - [Restores that differed passed for whole](postgres/restore-passes-for-whole.md)
 - [A restore computed a generated column anew](postgres/restore-recomputes-generated-column.md)
 - [A restore that lacked the gaps answered for discarded times](postgres/restore-with-the-stated-right-loses-gaps.md)
+- [A restore that stopped before the triggers passed for whole](postgres/restore-without-guards-gives-snapshots.md)
 - [A restored database took old numbers from anyone](postgres/restored-database-takes-old-numbers.md)
 - [A restored publication lacked the stamps](postgres/restored-publication-lacks-stamps.md)
+- [Dropping a partition closed a seeded subscriber's past](postgres/retention-on-seeded-subscriber-closes-its-past.md)
 - [A rolled-back change made a new column count as old](postgres/rolled-back-change-ages-new-column.md)
 - [Rows of a rolled-back migration crashed the server](postgres/rolled-back-rows-crash-server.md)
 - [A rolled-back scope hung the database](postgres/rolled-back-scope-hangs-database.md)
@@ -471,6 +507,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [ROLLBACK TO lost an agreed stamp beside a deferred key](postgres/savepoint-with-deferred-key-loses-agreed-stamp.md)
 - [Renaming a schema of many ledgers stopped the standbys](postgres/schema-rename-kills-standby.md)
 - [Two subscribers get the same numbers](postgres/second-subscriber-shares-first-ones-numbers.md)
+- [A seeded subscriber hid rows that its restore had changed](postgres/seeded-subscriber-hides-changed-rows.md)
 - [A subscriber that was seeded from a dump stays closed](postgres/seeded-subscriber-stays-closed.md)
 - [read_at didn't wait for the synchronous standby](postgres/snapshot-skips-synchronous-standby.md)
 - [The manifest refused sound dumps and restores](postgres/sound-restore-loses-its-past.md)
@@ -496,29 +533,38 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Temporary objects took a whole ledger](postgres/temporary-objects-take-ledger.md)
 - [A temporary type took a ledger's column](postgres/temporary-type-drops-column.md)
 - [A slot with two_phase changed a former subscriber's snapshot](postgres/two-phase-slot-changes-snapshot.md)
+- [An unrelated subscription deleted a dump's gap](postgres/unrelated-subscription-takes-dumps-gap.md)
 - [An unrelated column named txn stopped all snapshots](postgres/unrelated-txn-column-stops-snapshots.md)
+- [An unused publisher had no gap to bring over](postgres/unused-publisher-has-no-gap-to-bring-over.md)
 - [The update deadlocked with writers](postgres/update-deadlocks-with-writers.md)
 - [The update ran an owner's code as the superuser](postgres/update-runs-owners-code.md)
 - [A subscriber's update never got its locks](postgres/update-starves-on-subscriber.md)
 - [The update from version 1 stopped a subscriber whose tables are ledgers](postgres/update-stops-subscriber-with-ledgers.md)
 - [The update stopped a subscription with two_phase](postgres/update-stops-two-phase-subscriber.md)
+- [The update took a restore for a takeover](postgres/update-takes-a-restore-for-a-takeover.md)
 - [A subscriber's update waited out autovacuum](postgres/update-waits-out-autovacuum.md)
 - [A pg_upgrade before the update still left no gap](postgres/upgrade-before-update-has-no-gap.md)
 - [A subscriber gave snapshots after pg_upgrade](postgres/upgraded-subscriber-gives-snapshots.md)
 - [use_scope stopped a subscription with two_phase](postgres/use-scope-stops-two-phase-subscriber.md)
+- [A view that reads a snapshot breaks a restore](postgres/view-that-reads-a-snapshot-breaks-restore.md)
+- [A writer deleted a gap before the update](postgres/writer-reopens-a-gap-before-the-update.md)
 
 ## recover
 
 - [Servers that are cut off keep `--trust-hosts` for good](recover/cut-off-servers-trust-hosts-for-good.md)
+- [Servers that had dropped their spans passed for rebooted ones](recover/down-for-beside-servers-that-dropped-their-spans.md)
 - [A `--down-for` that the servers' own disks refuted was cut to fit, and used](recover/down-for-reaches-past-the-disks-last-frame.md)
 - [`recover --down-for` removed servers and didn't say so](recover/failed-word-hides-removal.md)
 - [A server that only votes obeyed a false `recover`](recover/false-recover-at-a-voter.md)
+- [`found` ignored hosts that had rebooted](recover/found-ignores-rebooted-hosts.md)
 - [A frozen server obeyed a `recover` that had ended](recover/frozen-server-obeys-a-lapsed-recover.md)
 - [Searching hosts hid a working majority from `recover`](recover/hasty-recover-between-long-frames.md)
 - [A late datagram armed a refused `recover` again](recover/late-request-rearms-refused-recover.md)
+- [A lossy link still wasted `recover --down-for`](recover/lossy-link-wastes-down-for.md)
 - [One lost reply wasted `recover --down-for` for a whole site](recover/lost-reply-wastes-down-for.md)
 - [Old disks don't know of a slow host](recover/old-disks-forget-slow-host.md)
 - [A paused server obeys a `recover` that ended long ago](recover/paused-server-obeys-a-lapsed-recover.md)
+- [A plain `recover` can't take back its own clock](recover/plain-recover-keeps-a-mended-clock.md)
 - [`recover` evicted a server that nobody had called down](recover/recover-evicts-unnamed-server.md)
 - [`--no-host-survived` was taken between the polls of a slow host](recover/recover-forgets-slow-host.md)
 - [`recover` missed a majority that made frames slowly](recover/recover-ignores-slow-frames.md)
@@ -527,6 +573,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`recover` overlooked the hosts of a lost site](recover/recover-overlooks-hosts-of-lost-site.md)
 - [`--no-host-survived` overlooked hosts that read in their site's scope](recover/recover-overlooks-site-scope.md)
 - [`recover --no-host-survived` overlooked a host that polls rarely](recover/recover-overlooks-slow-host.md)
+- [`recover` said that a lone survivor gave time](recover/recover-says-a-lone-survivor-gives-time.md)
 - [`recover` listened for ever while servers covered a jump back](recover/recover-while-servers-cover-a-jump-back.md)
 - [`recover` hung beside a survivor that missed a change](recover/recover-with-half-hangs.md)
 - [A survivor that missed a change never learned of it](recover/recover-with-half-loses-change.md)
@@ -539,6 +586,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Spans widened for good after `recover`](recover/spans-widen-for-good-after-recover.md)
 - [`status` named `--down-for` where it did nothing](recover/status-names-a-useless-word.md)
 - [`status` named commands that could not help](recover/status-names-down-for-after-a-power-cut.md)
+- [A true `recover --down-for` began an era while a host read the last](recover/true-down-for-begins-an-era-early.md)
 - [A true `--down-for` narrowed nothing after a short restart](recover/true-down-for-narrows-nothing.md)
 - [`recover --trust-hosts` said that two sound hosts disagree](recover/trust-hosts-calls-sound-hosts-apart.md)
 - [`--trust-hosts` took the time of hosts that were off](recover/trust-hosts-counts-hosts-that-are-off.md)
@@ -555,6 +603,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A quickly restarted agent became a `duplicate`](replays/quick-restart-duplicate.md)
 - [A replay raised a feature level that had been refused](replays/refused-level-replayed.md)
 - [A replay carried out a refused `recover`](replays/refused-recover-replayed.md)
+- [A relay with a port for each datagram stopped commands](replays/relay-with-a-port-per-datagram-stops-commands.md)
 - [One late request made a host a `duplicate`](replays/replayed-card.md)
 - [A replayed `--forget` hid a dead host](replays/replayed-forget.md)
 - [A replayed query got a larger reply at a forged address](replays/replayed-query-gets-a-larger-reply.md)
@@ -568,10 +617,12 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A congested link to other sites cost a site its own scope](scopes/congested-wan-costs-a-site-its-scope.md)
 - [One anchor's lost route cost a site of two its own scope](scopes/cut-off-anchor-costs-a-site-its-scope.md)
 - [No word could narrow a site with an even number of servers](scopes/even-site-takes-no-word.md)
+- [A site that comes or goes widens other sites' own scopes](scopes/far-site-widens-other-sites-scopes.md)
 - [Hosts took up to 38 s to join a new region](scopes/host-site-slow-to-join-region.md)
 - [Hosts and remote reads stayed with sites that lacked their region](scopes/hosts-stay-with-sites-that-lack-their-region.md)
 - [A brisk scope's new era began below its last](scopes/lead-of-a-brisk-scope.md)
 - [Hosts never found their region among more than eight sites](scopes/region-beyond-eight-sites-never-found.md)
+- [A restart beside a cut leaves a scope wide](scopes/restart-beside-a-cut-leaves-a-scope-wide.md)
 - [A restarted agent shunned its own cut-off site](scopes/restarted-agent-shuns-its-cut-off-site.md)
 - [A restored site began its era below the cluster's date](scopes/restored-site-begins-below-the-clusters-date.md)
 - [At level 4, a scope began anew without allowing for its past](scopes/scopes-that-lose-their-past.md)
@@ -585,6 +636,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A run of lost packets with a long poll](scopes/seed-71016598.md)
 - [After a lag, each lost reply stopped frames for a second](scopes/seed-71021497.md)
 - [A slow liar in a site of two leaves spans wide for seconds](scopes/seed-91003277.md)
+- [At feature level 4, a site's era ignores its hosts' stored frames](scopes/site-era-ignores-the-hosts-frames.md)
 - [A site that reboots in a cut refuses reads in its own scope](scopes/site-that-reboots-in-a-cut-refuses.md)
 - [A slow peer leaves its site's scope unpinned](scopes/slow-peer-unpins-site-scope.md)
 
@@ -593,6 +645,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A host behind a cut link widens](steering/cut-link-widens-hosts-behind-it.md)
 - [A cut link between two anchors passed for a growing distance](steering/cut-links-pass-for-distance.md)
 - [A far site's loss widened a narrow one](steering/far-sites-loss-widens-a-narrow-site.md)
+- [A sound site pays for the only link](steering/judge-binds-one-end-of-the-only-link.md)
 - [Time closes on UTC at less than 50 ppm](steering/lean-slowed-by-jitter.md)
 - [The lean took harrowgate past its limit](steering/lean-widens-harrowgate.md)
 - [A frame was skipped at a long `frame_ms`](steering/long-frame-skipped.md)
@@ -620,7 +673,9 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 ## steps
 
 - [A covered freeze starts a late probation](steps/covered-freeze-starts-a-late-probation.md)
+- [A freeze and a lag widen a host at once](steps/freeze-and-lag-widen-a-host-at-once.md)
 - [Frozen servers resume below later reads](steps/frozen-servers-resume-below-later-reads.md)
+- [An idle handle covers a step twice](steps/idle-handle-covers-a-step-twice.md)
 - [A late request clears a freeze](steps/late-request-clears-a-freeze.md)
 - [A late window makes a half-width leap](steps/late-window-widens-a-covered-span.md)
 - [Steps of the wall clocks, 200 ms apart, end the era in one site](steps/makestep-one-machine-at-a-time.md)
@@ -628,9 +683,12 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Remote readers count as no hosts](steps/remote-readers-count-as-no-hosts.md)
 - [Restarted servers believe that there are no hosts](steps/restart-forgets-the-hosts.md)
 - [Stepping the only server ends the era](steps/safe-stepping-ends-era-of-one-server.md)
+- [Slews that cancel out misplace a packet's stamp](steps/slews-that-cancel-misplace-a-stamp.md)
 - [With the agent down, a step back of the wall clock hid a later one forward](steps/step-back-hides-step-forward.md)
+- [Without an agent, any step refuses reads](steps/step-back-refuses-without-an-agent.md)
 - [A step of one of two servers and half the hosts leaves all wide](steps/step-of-one-server-and-half-the-hosts.md)
 - [A step of two sites' servers ends the era beside two hosts](steps/step-of-two-sites-beside-two-hosts-ends-era.md)
+- [A step of every wall clock ended the era if packets queued](steps/step-on-a-busy-link-ends-era.md)
 - [Two steps that no handle saw hide a freeze](steps/steps-that-no-handle-saw.md)
 - [Wall steps on two sites, 220 ms apart, end the era](steps/steps-within-250-ms-end-era.md)
 - [Daemons keep their time across steps that they did not see](steps/stopped-servers-miss-a-freeze.md)
@@ -650,10 +708,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A `recover` that did nothing dropped the note of the latest change](strays/needless-recover-forgets-the-strays.md)
 - [A stray of 0.3.0 hides a cluster that has no steerer](strays/old-stray-hides-cluster-without-steerer.md)
 - [One look during a pause made commands forget the cluster](strays/one-blind-look-hands-commands-to-stray.md)
+- [After a power cut in a removal, hosts took their servers for strays](strays/power-cut-in-a-removal-makes-strays.md)
 - [Servers that were restored on new machines stayed strays](strays/recover-at-new-addresses-leaves-strays.md)
 - [`recover` did not say that it would recover strays](strays/recover-keeps-quiet-about-strays.md)
 - [A recovered stray took every command](strays/recovered-stray-captures-commands.md)
+- [A change that was made again defeated every remedy](strays/redone-change-defeats-every-remedy.md)
+- [A change that was made again hid the hosts from `recover`](strays/redone-change-hides-the-hosts.md)
 - [Overlapping remote reads believed replaced servers](strays/remote-read-believes-strays.md)
+- [A remote read outruns the cluster, and believes strays](strays/remote-read-outruns-the-cluster.md)
 - [A repeated `found` handed the commands to a stray](strays/repeated-found-hands-commands-to-stray.md)
 - [A stray stalls `recover` after a restore at new addresses](strays/stray-stalls-recover-after-restore.md)
 - [A recovered stray took a change while the cluster was between steerers](strays/stray-takes-change-during-takeover.md)
@@ -669,6 +731,9 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [The last release's `hosts` and `status --check` failed in an upgrade](upgrades/old-command-fails-once-a-host-has-moved.md)
 - [The last release's `hosts --forget` claimed success](upgrades/old-command-forgets-no-host.md)
 - [A replayed request of 0.3.0 drops a dead host](upgrades/old-forget-replayed-after-restart.md)
+- [`recover --no-host-survived` overlooks a slow agent of 0.4.0](upgrades/recover-overlooks-slow-agent-of-0-4-0.md)
+- [A server that was rolled back could not start beside the holder of its ports](upgrades/rollback-beside-the-holder-cannot-start.md)
+- [An agent that was rolled back rejected `--data-dir`](upgrades/rollback-rejects-the-data-dir.md)
 - [A stray that ran 0.3.0 took the commands](upgrades/stray-of-last-release-takes-commands.md)
 - [An upgrade from 0.2.0 left the scope offset at 125 ms](upgrades/upgrade-leaves-offset-125ms.md)
 - [An upgrade silenced every reference for a poll](upgrades/upgrade-silences-every-reference.md)
@@ -686,6 +751,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Logs that had ended misplaced a site's stamps](utc/ended-logs-misplace-a-sites-stamps.md)
 - [Fast pulses hide a step of the wall clock](utc/fast-pulses-hide-a-step.md)
 - [chronyd's first update was believed unchecked](utc/first-update-is-believed-unchecked.md)
+- [A gentle slew misnumbered pulses that came back](utc/gentle-slew-misnumbers-returning-pulses.md)
 - [References stopped voting after a step](utc/good-references-stop-voting.md)
 - [A leap second counted twice](utc/leap-taken-by-the-node.md)
 - [chronyd's list of sources vouched for pulses](utc/list-of-sources-vouches-for-pulses.md)
@@ -705,7 +771,9 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A pool and a quick restart with `-r` let stored pulses hide a step](utc/pool-and-quick-reload-hide-a-step.md)
 - [With a pool, a restart of chronyd left a reference wide](utc/pool-keeps-restarted-reference-wide.md)
 - [A pulse per second hid a step of a whole second](utc/pulse-source-hides-whole-seconds.md)
+- [Pulses were narrower than what numbered them](utc/pulses-are-narrower-than-their-witness.md)
 - [Pulses hide a step from before the server's first measurement](utc/pulses-hide-a-step-before-first-start.md)
+- [Pulses that are locked to a wide receiver missed UTC](utc/pulses-locked-to-a-wide-receiver-miss-utc.md)
 - [A quick restart with `-r` let stored pulses hide a step](utc/quick-reload-of-pulses-hides-a-step.md)
 - [A receiver that was mended while the server was down stays wide](utc/receiver-mended-while-server-is-down.md)
 - [A reference clock's dropout blurred a step](utc/refclock-dropout-blurs-a-step.md)
@@ -719,6 +787,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Eight cases set no scene on another machine](utc/scenes-that-depend-on-the-machine.md)
 - [A wrong reference overruled one that was added](utc/second-reference-is-overruled.md)
 - [A site's bounds on UTC rested on one server's log](utc/site-utc-rests-on-one-log.md)
+- [Two cases that skip four hours ran out of time](utc/skipped-hours-ran-out-of-time.md)
 - [A small move while chronyd starts keeps a mended receiver wide](utc/small-move-keeps-mended-receiver-wide.md)
 - [An announced leap second that the sources smeared](utc/smear-with-leapsectz.md)
 - [A source that was mended while the server was down stayed unused](utc/source-mended-while-server-is-down.md)
@@ -738,10 +807,12 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`status` called wide references missing](utc/wide-references-are-called-missing.md)
 - [A wide source numbered pulses](utc/wide-source-numbers-pulses.md)
 - [A withdrawal that no server sent](utc/withdrawal-is-lost.md)
+- [A case passed only while the reference had not voted](utc/xleave-case-judges-a-held-offset.md)
 
 ## windows
 
 - [An agent that dies between two writes hides a freeze](windows/aborted-agent-lists-a-freeze-as-clear.md)
+- [Challenges disarm the sound majority](windows/challenges-disarm-the-sound-majority.md)
 - [`doubtful` times out while nobody steers](windows/doubtful-hangs-while-nobody-steers.md)
 - [A freeze across a new era got no window](windows/freeze-across-an-era-no-window.md)
 - [A freeze that a step of the wall clock ended got no window](windows/freeze-then-wall-step-no-window.md)
@@ -751,13 +822,16 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A lost list hides a jump forward](windows/lost-list-hides-a-jump.md)
 - [A new era hid a freeze from a host that read only in its site's scope](windows/new-era-hides-freeze-in-a-narrower-scope.md)
 - [A new era lists a jump as clear](windows/new-era-lists-a-jump-as-clear.md)
+- [An old absence makes a sound host's future doubtful](windows/old-absence-dooms-future-stamps.md)
 - [A reader of a replaced page outlasts the window](windows/reader-of-replaced-page-outlasts-window.md)
+- [A reboot hides a jump that no agent saw](windows/reboot-hides-a-jump-that-no-agent-saw.md)
 - [A region that returns lists a jump as clear](windows/region-that-returns-lists-a-jump-as-clear.md)
 - [A restart after a wall step hid a window](windows/restart-after-wall-step-no-window.md)
 - [A restart ends an open window early](windows/restart-ends-an-open-window-early.md)
 - [A restart hid a freeze that showed only in the site's scope](windows/restart-hides-site-scope-window.md)
 - [A restart left a doubtful window open for good](windows/restart-leaves-window-open.md)
 - [`order` proved a false order in a site whose time was far from the cluster's](windows/site-far-from-cluster-time.md)
+- [A small jump outlasts three seconds](windows/small-jump-outlasts-three-seconds.md)
 - [A suspend hides a jump forward](windows/suspend-lists-a-jump-forward-as-clear.md)
 - [A reply with no time hid a window](windows/timeless-reply-hides-window.md)
 - [An uneven jump had a window that began too late](windows/uneven-jump-has-late-window.md)

@@ -7,4 +7,4 @@ Its unattended era began 38 s below earlier reads in that site's scope, though t
 
 **No fix was tried,** for lack of time. Hosts already store each scope's frame, but their requests would have to carry those.
 
-**Test.** None yet. The tester's script takes over three minutes, and has not been repeated often enough for CI.
+**Test.** The open case of this name.
