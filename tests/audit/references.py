@@ -13,7 +13,8 @@ from record import SECOND, real_time
 # From chrony's candm.h: the reply to `tracking`, with only the fields that say anything here.
 TRACKING = struct.Struct("!BB2xHHH6x4s8xI20xHH4xI4xI20x4xII")
 # The same of `sourcedata`, for the selected source.
-SOURCE_DATA = struct.Struct("!BB2xHHH6x4s8x44xI")
+SOURCE_DATA = struct.Struct("!BB2xHHH6x4s8xI40xI")
+SOURCE_ID = 1  # by which `tracking` names that source too
 ASKS_SOURCE_DATA = 15
 UNSYNCHRONIZED = 3
 ADMITTED = 200_000  # in ns
@@ -63,7 +64,7 @@ class References:
     def source_data(self, sequence: bytes) -> bytes:
         """A new measurement, which bears out what `tracking` says."""
         error = ADMITTED + random.randrange(1000)
-        return SOURCE_DATA.pack(6, 2, ASKS_SOURCE_DATA, 3, 0, sequence,
+        return SOURCE_DATA.pack(6, 2, ASKS_SOURCE_DATA, 3, 0, sequence, SOURCE_ID,
                                 chrony_float(error / SECOND))
 
     def tracking(self, server: str, sequence: bytes) -> bytes:
@@ -74,6 +75,7 @@ class References:
         correction, bound = utc - wall, abs(admitted) + after - before
         rounding = abs(correction) >> 22
         return TRACKING.pack(
-            6, 2, 33, 5, 0, sequence, 1, 2, UNSYNCHRONIZED if server in self.failures else 0,
+            6, 2, 33, 5, 0, sequence, SOURCE_ID, 2,
+            UNSYNCHRONIZED if server in self.failures else 0,
             utc // SECOND, chrony_float(correction / SECOND),
             chrony_float((bound + rounding) / SECOND), chrony_float(1))

@@ -14,3 +14,5 @@ Found by the tester of the fixes to PostgreSQL and UTC, a model. With `rate 10` 
 And the slip padded only chronyd's time, so a step uncovered it. It now pads the measurements too (`step_uncovers_locked_pulses`).
 
 **Tests.** The case of this name, which was open, and `LockedPulses.*`.
+
+**The audit failed with the fix.** Its stand-in for chronyd followed a source that it didn't list, in a list with no end. A server can't tell that such a source is no locked pulse, and waited. The stand-in now gives its source one id in both replies, as chronyd does.
