@@ -153,4 +153,5 @@ Another model read these, and wrote none of them.
 | dbd5a4e1 | Read as the lines that only one side has. The scenes' waits, counts and limits became arguments with the same values. |
 | 9596f785 | `maxlockage` lets chronyd take the pulses at any phase. The verdict is unchanged. |
 
-Nobody else checked the last change to `kit/world.py`, which leaves out a line that its recorder is still writing.
+A third model read the changes up to 9a288850. `kit/world.py` leaves out only a line that its recorder is still writing. The audit's chronyd now lists the source that it follows. Both are as strict.
+That list still has no end, so the audit never plays a lock.

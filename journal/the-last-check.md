@@ -46,3 +46,20 @@ The other eight failed on widths alone, and were not traced.
 Of the 170 reproductions with which the work on 0.4.0 began, 162 were right at 13138b0, unchanged. Five are open cases: `makestep_one_machine_at_a_time`, `jump_while_cut_off_no_window`,
 `wild_host_beside_stepped_servers`, `slow_peer_unpins_site_scope` and `seed-71017338`. The cases of the other three follow the remedy or the wait that their fixes brought, and pass:
 `init_files_after_replacing_all`, `helm_key_rotation_cannot_go_on` and `makestep_without_the_clock`.
+
+# The last check of 0.6.0
+
+A model that wrote none of the code ran it at 5c971127, the last commit that changed the product. The load and the checker were another tester's, and are not in this tree.
+
+Fourteen random clusters of real programs ran under 159 faults, with 62 elections: kills, pauses, cuts, power cuts, restores, changes of members, steps of clocks, and a mix with 0.5.0.
+Every judged promise held, in 1,968,624 checks of order. The checker caught all 16 forged records.
+
+The machine was saturated, so widths, refusals and timeouts were not judged. In one run half-widths rose from 7.7 to 10.1 ms after `recover --trust-hosts`, which was not traced.
+It left out scale, UTC, PostgreSQL and the languages' packages.
+
+| swarm | commit | wrong answers | other failures |
+| --- | --- | --- | --- |
+| 4,000 seeds from 860000001, level 3 | ff5b39ec | 0 | 15 |
+| 2,000 seeds from 870000001, level 4 | ff5b39ec | 0 | 12 |
+
+That is short of the 30,000 and 10,000 seeds that were asked for, and of the aim that under 0.1% fail. Later mends of eras, floors and remote reads had fewer seeds. The audit was not run at fresh seeds.
