@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Proves the arithmetic steps of docs/safety.md with z3, for all real numbers.
 
-Pins have no holds here, and the rate limits are the default ones. Each lemma is also tried with a
-planted fault, which z3 must refute. Debian's interpreter is named because python3-z3 is for it.
+Pins have no holds but in the last, and the rate limits are the default ones. Each lemma is also
+tried with a planted fault, which z3 must refute. Debian's interpreter is named because python3-z3
+is for it.
 """
 
 import sys
@@ -136,6 +137,24 @@ def padded_cluster_pin(planted: bool) -> Lemma:
             own.fits(Pin(other.at, other.low - d, other.high + d)))
 
 
+def base_pin_with_holds(planted: bool) -> Lemma:
+    """A pin that covers the wider span, padded, fits an earlier base pin while both hold.
+
+    The fault leaves the base pin no room for its hold. Upper edges go by symmetry.
+    """
+    base, pin, before, after = (Pin.named(name) for name in ("base", "pin", "before", "after"))
+    offset, hold, then, now, held, holds = (
+        Real(name) for name in ("offset", "hold", "then", "now", "held", "holds"))
+    fastest_low, slowest_high = (1 - SLEW) * (1 + OSCILLATOR), (1 + SLEW) * (1 - OSCILLATOR)
+    spare = 0 if planted else 2 * OSCILLATOR * hold
+    return ([before.at == base.at, after.at == pin.at, base.at <= pin.at,
+             before.holds(then), after.holds(now), within_rates(base.at, then, pin.at, now),
+             base.low <= before.low + offset - spare, pin.high >= after.high + offset,
+             held >= 0, held * (1 - OSCILLATOR) <= hold, holds >= 0],
+            base.low + fastest_low * held + least(pin.at + holds - base.at - held)
+            <= pin.high + slowest_high * holds)
+
+
 def answer(terms: list[Term]) -> Any:
     solver = Solver()
     solver.add(*terms)
@@ -156,5 +175,5 @@ def check(lemma: Callable[[bool], Lemma]) -> None:
 
 if __name__ == "__main__":
     for each in (pairs_suffice, credit_for_a_gap, credit_after_frames_resume, tie,
-                 padded_cluster_pin):
+                 padded_cluster_pin, base_pin_with_holds):
         check(each)
