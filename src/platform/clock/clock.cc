@@ -100,9 +100,11 @@ bool Clock::boot_hidden() const {
 
 Duration Clock::until(LocalTime deadline) const {
   const ClockSource& source = *source_;
-  const LocalTime now = source.from_machine(source.machine().counter());
+  const Duration counter = source.machine().counter();
+  const LocalTime now = source.from_machine(counter);
   if (deadline <= now) return 0ns;
-  return std::min<Duration>(source.machine_duration(std::min(deadline, now + 1h) - now), 1h);
+  const Duration longest = missed_steps_.next_look().value_or(counter + 1h) - counter;
+  return std::clamp(longest, 0ns, source.machine_duration(std::min(deadline, now + 1h) - now));
 }
 
 const ClockOptions& Clock::options() const { return source_->options(); }

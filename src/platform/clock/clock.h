@@ -92,8 +92,8 @@ class Clock {
   uint64_t boot() const;
   // That id is a container's own, so other processes of the machine may see another.
   bool boot_hidden() const;
-  // How long to sleep, by the machine's timers, from now until the counter reads `deadline`.
-  // At least zero and at most an hour.
+  // How long to sleep, by the machine's timers, from now until the counter reads `deadline`, or
+  // until the clocks need another `read`. At least zero and at most an hour.
   Duration until(LocalTime deadline) const;
   // The options with defaults settled and paths made absolute, as they go on the page.
   const ClockOptions& options() const;

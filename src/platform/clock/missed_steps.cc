@@ -8,9 +8,17 @@
 namespace sc {
 namespace {
 
+// The kernel counts a step at the end of the system call that makes it, usually microseconds later.
+// Until then, a count may be of a step that a look has already found in the sum.
+constexpr Duration kKernelsLag = 2ms;
+// A test counts its step of a software clock itself, and may be held up like any process.
+constexpr Duration kSoftwareLag = kLongestAbsence;
+
 Duration tai_offset() {
-  const Duration wall = system_clock(CLOCK_REALTIME);
-  return std::chrono::round<std::chrono::seconds>(system_clock(CLOCK_TAI) - wall);
+  timespec tai{};
+  if (clock_gettime(CLOCK_TAI, &tai) != 0) return 0s;  // gVisor has no such clock
+  return std::chrono::round<std::chrono::seconds>(tai.tv_sec * 1s + tai.tv_nsec * 1ns -
+                                                  system_clock(CLOCK_REALTIME));
 }
 
 }  // namespace
@@ -32,14 +40,23 @@ uint64_t MissedSteps::observe(const ClockSource& source, Duration sum, uint64_t 
   if (const Duration tai = tai_offset(); std::exchange(tai_, tai) != tai) ++seen;
   const uint64_t known = std::max(seen, count);
   missed_ += known - seen;
-  if (std::exchange(tally_.known, known) != known) {
-    changed_ = source.machine().counter();
-  } else if (known > 0 && source.machine().counter() - changed_ > kLongestAbsence) {
-    // An alarm that has rung also counts what is no step, such as one by zero.
-    Tally fresh(source);
-    if (source.wall_steps() == sum && tally_.counted(source) == count) tally_ = std::move(fresh);
-  }
+  const bool rose = std::exchange(tally_.known, known) != known;
+  if (known == 0) return missed_;
+
+  const Duration now = source.machine().counter();
+  if (!rose && now < counted_by_) return missed_;
+  counted_by_ = now + (source.is_software() ? kSoftwareLag : kKernelsLag);
+  if (rose) return missed_;
+  // The old tally runs on until the new one has begun, so no step falls between them.
+  Tally fresh(source);
+  if ((fresh.works() || !tally_.works()) && source.wall_steps() == sum &&
+      tally_.counted(source) == count)
+    tally_ = std::move(fresh);
   return missed_;
+}
+
+std::optional<Duration> MissedSteps::next_look() const {
+  return tally_.known > 0 && tally_.alarm ? std::optional(counted_by_) : std::nullopt;
 }
 
 }  // namespace sc

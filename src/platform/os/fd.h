@@ -61,8 +61,8 @@ class WallStepAlarm {
 
   int fd() const { return fd_.get(); }  // readable from a step until `clear`
   void clear() const;
-  // The steps since then, even those that cancel out. After the first, whatever else sets a clock
-  // counts too. Where /proc doesn't tell, it is one at most.
+  // The first step since then, and every setting of a clock after it, even a step by zero. Where
+  // /proc doesn't tell, it is one at most.
   uint64_t count() const;
 
  private:

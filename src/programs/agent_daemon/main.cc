@@ -3,7 +3,6 @@
 #include <sys/prctl.h>
 
 #include <array>
-#include <thread>
 
 #include "library/feeds/feeds.h"
 #include "platform/config/key_files.h"
@@ -169,7 +168,7 @@ void serve(AgentDriver& driver, const Signals& signals, const Options& options) 
       driver.on_timer();
     }
     if (driver.nap() > 0ns) {
-      std::this_thread::sleep_for(driver.nap());
+      wait_readable(wall_steps.fd(), driver.nap());
       driver.on_readable();
     }
   }

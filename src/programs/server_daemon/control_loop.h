@@ -69,6 +69,7 @@ class ControlLoop {
   Holdings held_;
   Reporter* reporter_;
   Waker waker_;
+  WallStepAlarm wall_steps_;  // two settings of the wall clock between two looks cost the time
   std::atomic<bool> stopping_ = false;
   Latest<std::shared_ptr<const ServerKeys>> new_keys_;
 
@@ -85,7 +86,7 @@ class ControlLoop {
   bool saving_ = false;
   std::string save_error_;  // the last one, until a save succeeds
   Counts counts_;
-  std::array<pollfd, kLanes + 2> fds_{};  // then chronyd's socket, and the waker
+  std::array<pollfd, kLanes + 3> fds_{};  // then chronyd's socket, the alarm and the waker
   std::chrono::steady_clock::time_point next_snapshot_;
   std::chrono::steady_clock::time_point next_vmclock_look_;
   bool vmclock_unused_ = false;
