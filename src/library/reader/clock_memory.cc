@@ -36,10 +36,12 @@ void ClockMemory::Seen::follow_page(Duration page_sum) {
   owed -= lost_time(std::exchange(covered, page_sum), page_sum);
 }
 
-void ClockMemory::Seen::follow_steps(Duration page_sum, const Summit& summit, Duration clock_sum) {
+void ClockMemory::Seen::follow_steps(Duration page_sum, const Summit& summit,
+                                     const ClockSource& source) {
   // A count that fell is a new page's. With nothing owed, there is nothing to credit.
   if (std::exchange(summits, summit.count) < summit.count && owed > 0ns) follow_page(summit.sum);
   follow_page(page_sum);
+  const Duration clock_sum = source.wall_steps(sum);
   owed += lost_time(std::exchange(sum, clock_sum), clock_sum);
   owed = std::clamp(owed, lost_time(covered, sum), kLongestElapsed);
 }
@@ -65,7 +67,7 @@ std::optional<ClockMemory::Findings> ClockMemory::observe(
   seen.oscillator = slot.baseline.oscillator;
   seen.as_of = slot.estimate.as_of;
   seen.went_back |= is_behind(slot, now);
-  if (covered) seen.follow_steps(*covered, summit, source.wall_steps());
+  if (covered) seen.follow_steps(*covered, summit, source);
   if (seen != before) {
     auto kept = std::make_unique<const Entry>(seen, last);
     if (!last_.compare_exchange_strong(last, kept.get())) return std::nullopt;

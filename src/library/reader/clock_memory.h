@@ -56,7 +56,7 @@ class ClockMemory {
     bool operator==(const Seen&) const = default;
     bool holds_for(const Slot& slot) const;
     void follow_page(Duration page_sum);
-    void follow_steps(Duration page_sum, const Summit& summit, Duration clock_sum);
+    void follow_steps(Duration page_sum, const Summit& summit, const ClockSource& source);
   };
   // Constant. Threads may still be using one that was replaced, so all are kept: a few for each
   // fault of the clocks.

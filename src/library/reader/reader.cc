@@ -11,6 +11,9 @@
 namespace sc {
 namespace {
 
+// To another page, in one call. A file system may give one file a new id at each look.
+constexpr int kMostMoves = 4;
+
 int error_of(PageFault fault) {
   switch (fault) {
     case PageFault::missing:
@@ -108,9 +111,10 @@ int Reader::load(Loaded& out, bool attached) {
 
 int Reader::load_newest(Loaded& out) {
   admit_bus_errors();
-  for (;;) {
+  for (int moves = 0;; ++moves) {
     if (const int error = load(out); error != SPANCLOCK_OK) return error;
-    if (!follow_page(out, out.attachment->source.read())) return SPANCLOCK_OK;
+    if (moves == kMostMoves || !follow_page(out, out.attachment->source.read()))
+      return SPANCLOCK_OK;
   }
 }
 
@@ -305,7 +309,7 @@ int Reader::read_in_full(Span& out, uint64_t& edition) try {
     return error;
   }
   const ChecksThrow in_library;
-  for (;;) {
+  for (int moves = 0;;) {
     const ClockMemory::Version memory = memory_.version();
     Loaded loaded;
     if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
@@ -319,7 +323,7 @@ int Reader::read_in_full(Span& out, uint64_t& edition) try {
     const auto checked = read_record(memory, *attachment, loaded, slot);
     if (!checked) continue;
     const auto [result, now, settled] = *checked;
-    if (follow_page(loaded, now)) continue;
+    if (moves++ < kMostMoves && follow_page(loaded, now)) continue;
 
     if (const int error = admit(loaded, result.refusal == Refusal::none); error != SPANCLOCK_OK)
       return error;

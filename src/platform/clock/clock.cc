@@ -10,6 +10,7 @@ namespace {
 
 // Enough for some 10 ppm. The guard does better with every later reading.
 constexpr Duration kFirstMeasurement = 4ms;
+constexpr int kMostTries = 16;
 
 Result<OscillatorGuard> new_guard(const ClockSource& source) {
   const RawReading first = source.read();
@@ -68,11 +69,15 @@ Clock::Reading Clock::read() {
   RawReading raw;
   Duration steps{};
   uint64_t count = 0;
-  do {
+  for (int tries = 1;; ++tries) {
     steps = source.wall_steps();
     count = missed_steps_.count(source);
     raw = source.read();
-  } while (steps != source.wall_steps());
+    if (steps == source.wall_steps()) break;
+    if (tries < kMostTries) continue;
+    missed_steps_.note_missed();  // they come faster than they can be watched
+    break;
+  }
   // Every copy restored from one snapshot would otherwise draw the same id for its next oscillator.
   const bool restored = raw.markers.vm != baseline().reading.markers.vm;
   if (restored) guard_ = OscillatorGuard(baseline(), random_u64() ^ raw.witness);

@@ -39,6 +39,44 @@ auto bracketed(clockid_t clock, const auto& read) {
   return best;
 }
 
+// Stops asking a kernel that admits to having no coarse clocks, where each call may be slow.
+bool coarse_clocks_may_tick(bool in_doubt) {
+  static constinit std::atomic<bool> fine = false;
+  if (timespec tick{}; in_doubt && clock_getres(CLOCK_REALTIME_COARSE, &tick) == 0)
+    fine = tick.tv_sec * 1s + tick.tv_nsec * 1ns < kTight;
+  return !fine.load(std::memory_order_relaxed);
+}
+
+// The `steps_mark` that held throughout a call of `meanwhile`. Both coarse clocks are the same
+// afterwards only if there was neither a tick nor a step. Nothing if they never stand still.
+std::optional<Duration> exact_steps(const auto& meanwhile) {
+  for (int tries = 0; tries < kTries && coarse_clocks_may_tick(tries == 1); ++tries) {
+    const Duration wall = system_clock(CLOCK_REALTIME_COARSE);
+    const Duration monotonic = system_clock(CLOCK_MONOTONIC_COARSE);
+    meanwhile();
+    if (monotonic == system_clock(CLOCK_MONOTONIC_COARSE) &&
+        wall == system_clock(CLOCK_REALTIME_COARSE))
+      return wall - monotonic;
+  }
+  return std::nullopt;
+}
+
+struct StepSum {
+  Duration value;
+  Duration blur{};  // either way; 0 if it is exact
+
+  // `known`, unless it lies further outside the blur than `slack`.
+  Duration or_still(Duration known, Duration slack) const {
+    return blur > 0ns && std::chrono::abs(value - known) <= blur + slack ? known : value;
+  }
+};
+
+StepSum measure_steps(Duration monotonic_offset) {
+  if (const auto exact = exact_steps([] {})) return {*exact + monotonic_offset};
+  const auto wall = bracketed(CLOCK_MONOTONIC, [] { return system_clock(CLOCK_REALTIME); });
+  return {wall.value - wall.middle() + monotonic_offset, wall.width() / 2 + 1ns};
+}
+
 // The boot id is a random UUID, so its first 16 digits will do.
 Result<uint64_t> boot_id() {
   auto text = read_file(kBootId);
@@ -114,22 +152,31 @@ RawReading Machine::read() const {
 }
 
 Duration Machine::wall_steps() const {
-  for (;;) {
-    const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
-    const Duration steps{steps_mark(coarse_wall)};
-    if (coarse_wall == system_clock(CLOCK_REALTIME_COARSE)) return steps + monotonic_offset;
-  }
+  static constinit std::atomic<Duration> last = 0ns;
+  Duration known = last.load();
+  const StepSum sum = measure_steps(monotonic_offset);
+  // If another thread has found the same step meanwhile, its value stands.
+  if (sum.or_still(known, kTight) != known && last.compare_exchange_strong(known, sum.value))
+    return sum.value;
+  return sum.or_still(known, kTight);
+}
+
+// With more slack than the agent, so that it finds no step that the agent will never record.
+Duration Machine::wall_steps(Duration known) const {
+  return measure_steps(monotonic_offset).or_still(known, 2 * kTight);
 }
 
 WallSample Machine::sample_wall() const {
-  // The coarse wall clock is the same afterwards only if there was neither a tick nor a step.
-  for (;;) {
-    const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
-    const int64_t steps = steps_mark(coarse_wall);
-    const auto wall = bracketed(CLOCK_MONOTONIC_RAW, [] { return system_clock(CLOCK_REALTIME); });
-    if (coarse_wall == system_clock(CLOCK_REALTIME_COARSE))
-      return {wall.value, wall.before - monotonic_offset, wall.after - monotonic_offset, steps};
-  }
+  std::optional<Bracketed<Duration>> wall;
+  const auto sample = [&] {
+    wall = bracketed(CLOCK_MONOTONIC_RAW, [] { return system_clock(CLOCK_REALTIME); });
+  };
+  const auto steps = exact_steps(sample);
+  if (!wall) sample();
+  return {.wall = wall->value,
+          .before = wall->before - monotonic_offset,
+          .after = wall->after - monotonic_offset,
+          .steps = steps ? std::optional(steps->count()) : std::nullopt};
 }
 
 }  // namespace sc

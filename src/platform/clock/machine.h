@@ -18,7 +18,7 @@ inline Duration system_clock(clockid_t id) {
 
 // Slews move both coarse clocks alike, and a step of the wall clock only one, so their difference
 // is an exact mark of the steps so far. A resume is such a step. A tick between the two reads gives
-// a value that matches no other.
+// a value that matches no other. So does a kernel whose coarse clocks are fine, such as gVisor.
 inline int64_t steps_mark(Duration coarse_wall) {
   return (coarse_wall - system_clock(CLOCK_MONOTONIC_COARSE)).count();
 }
@@ -65,7 +65,12 @@ struct Machine {
   RawReading read() const;
   WallSample sample_wall() const;
   // The sum of the wall clock's steps, from an origin that all processes share.
+  //
+  // Without coarse clocks that stand still between ticks, it can be measured only to within a
+  // microsecond or so. It then keeps its last value in this process until the clocks rule that out.
   Duration wall_steps() const;
+  // The same for a reader, which keeps `known`, the agent's value or its own last, instead.
+  Duration wall_steps(Duration known) const;
 
   bool operator==(const Machine&) const = default;
 };

@@ -25,6 +25,7 @@ class MissedSteps {
   // For each look, with a `count` that was taken between two readings of that sum. The result rises
   // whenever steps were missed, at that look or a later one.
   uint64_t observe(const ClockSource& source, Duration sum, uint64_t count);
+  void note_missed() { ++missed_; }  // by other evidence than the count
   // When to look again, by the machine's counter, so that a rung alarm is replaced.
   std::optional<Duration> next_look() const;
 

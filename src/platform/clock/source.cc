@@ -110,6 +110,11 @@ Duration ClockSource::wall_steps() const {
   return machine_.wall_steps() + (software_ ? software_->state().wall_steps() : 0ns);
 }
 
+Duration ClockSource::wall_steps(Duration known) const {
+  const Duration software = software_ ? software_->state().wall_steps() : 0ns;
+  return machine_.wall_steps(known - software) + software;
+}
+
 Duration ClockSource::wall_error() const {
   return software_ ? software_->state().wall_error() : 0ns;
 }

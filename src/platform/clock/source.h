@@ -30,7 +30,8 @@ class ClockSource {
   // The other way, for a duration.
   Duration machine_duration(Duration ticks) const;
   Duration wall_error() const;
-  Duration wall_steps() const;  // as in Machine
+  Duration wall_steps() const;  // these two are as in Machine
+  Duration wall_steps(Duration known) const;
   uint64_t software_steps() const { return software_ ? software_->wall_step_count() : 0; }
 
   // Whether both read the same machine and the same files.

@@ -15,7 +15,7 @@ Duration longest(Duration wall) { return wall + wall / (WallHistory::kFastestSle
 }  // namespace
 
 void WallHistory::add(const WallSample& next) {
-  if (count_ > 0 && next.steps != sample(0).steps) clear();
+  if (count_ > 0 && (!next.steps || next.steps != sample(0).steps)) clear();
   if (count_ < 2 || next.after - sample(1).after > kSpacing) {
     newest_ = (newest_ + 1) % kKept;
     count_ = std::min(count_ + 1, kKept);

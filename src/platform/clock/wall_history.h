@@ -10,6 +10,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "common/time/units.h"
 
@@ -19,7 +20,8 @@ struct WallSample {
   Duration wall{};    // CLOCK_REALTIME
   Duration before{};  // the machine's counter, read just before it
   Duration after{};   // and just after
-  int64_t steps = 0;  // changes whenever the wall clock is stepped
+  // Changes whenever the wall clock is stepped. Nothing if the kernel doesn't show that exactly.
+  std::optional<int64_t> steps = 0;
 };
 
 class WallHistory {

@@ -25,10 +25,10 @@ void write_line(std::string_view line) {
     const ssize_t written = write(STDERR_FILENO, line.data(), line.size());
     if (written > 0) {
       line.remove_prefix(written);
-    } else if (errno == EAGAIN) {
+    } else if (written < 0 && errno == EAGAIN) {
       pollfd log{STDERR_FILENO, POLLOUT, 0};
       wait_for({&log, 1}, std::nullopt);
-    } else if (errno != EINTR) {
+    } else if (written == 0 || errno != EINTR) {
       return;  // there is nowhere to report that the log failed
     }
   }
