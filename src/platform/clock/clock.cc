@@ -4,6 +4,7 @@
 
 #include "platform/clock/source.h"
 #include "platform/os/entropy.h"
+#include "platform/os/log.h"
 
 namespace sc {
 namespace {
@@ -11,6 +12,16 @@ namespace {
 // Enough for some 10 ppm. The guard does better with every later reading.
 constexpr Duration kFirstMeasurement = 4ms;
 constexpr int kMostTries = 16;
+// Packets in a row. A few lack stamps while the kernel turns them on, or after a step back.
+constexpr uint64_t kStampsMissing = 32;
+
+void report_missing_stamps(bool has_stamp) {
+  static std::atomic_flag reported;
+  if (reported.test_and_set()) return;
+  log(Level::warning, "{}, so a packet's wait in a socket widens the span",
+      has_stamp ? "the kernel's stamps of arriving packets can't be dated by this machine's clocks"
+                : "packets are arriving without the kernel's stamps (SO_TIMESTAMPING)");
+}
 
 Result<OscillatorGuard> new_guard(const ClockSource& source) {
   const RawReading first = source.read();
@@ -46,8 +57,14 @@ void ThreadClock::note(const WallSample& sample, const Instant& instant) {
   noted_ = instant;
 }
 
-LocalTime ThreadClock::received(Duration stamp) const {
-  return std::min(source_->from_machine(history_.no_earlier(stamp)), noted_.ticks);
+LocalTime ThreadClock::received(std::optional<Duration> stamp) {
+  if (stamp && history_.can_place(*stamp)) {
+    unstamped_ = 0;
+  } else if (++unstamped_ == kStampsMissing) {
+    report_missing_stamps(stamp.has_value());
+  }
+  if (!stamp) return noted_.ticks;
+  return std::min(source_->from_machine(history_.no_earlier(*stamp)), noted_.ticks);
 }
 
 Clock::Clock(std::shared_ptr<ClockSource> source, const OscillatorGuard& guard)

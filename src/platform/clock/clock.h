@@ -35,8 +35,11 @@ class ThreadClock {
   // Stamps are the kernel's, on the machine's CLOCK_REALTIME, and were taken from the socket before
   // the last `now_after_packets`. Results are on that instant's oscillator, and not after it.
 
-  // Never before the packet arrived.
-  LocalTime received(Duration stamp) const;
+  // Never before the packet arrived. Without a stamp that can be placed it is the present, so the
+  // packet's wait in the socket counts as round trip. The log says so once, if that is the rule.
+  LocalTime received(std::optional<Duration> stamp);
+  // Whether the last packet was dated by its stamp.
+  bool stamps_work() const { return unstamped_ == 0; }
 
  private:
   friend class Clock;
@@ -45,6 +48,7 @@ class ThreadClock {
   std::shared_ptr<const ClockSource> source_;
   Instant noted_;
   WallHistory history_;
+  uint64_t unstamped_ = 1;  // packets in a row; stamps are not relied on before one has worked
 };
 
 // For one thread: an agent's only one, or a server's control thread.
@@ -84,7 +88,8 @@ class Clock {
   bool adopt_vmclock();
 
   // As in ThreadClock, as of the last `read`.
-  LocalTime received(Duration stamp) const { return own_.received(stamp); }
+  LocalTime received(std::optional<Duration> stamp) { return own_.received(stamp); }
+  bool stamps_work() const { return own_.stamps_work(); }
 
   ThreadClock for_thread() const { return ThreadClock(own_.source_); }
   Duration wall_steps() const { return own_.wall_steps(); }

@@ -34,6 +34,8 @@ class WallHistory {
 
   // The machine's counter at the stamp was at most this. It needs a sample from after the stamp.
   Duration no_earlier(Duration stamp) const;
+  // False if the stamp can't date a packet any earlier than the newest sample does.
+  bool can_place(Duration stamp) const { return age_before(stamp) > 0 && sample(0).steps; }
 
  private:
   static constexpr size_t kKept = 128;

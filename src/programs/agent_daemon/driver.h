@@ -37,6 +37,7 @@ class AgentDriver {
   Duration until_timer() const;
   // If not zero, requests have just left. Sleep this long without watching the socket, then call
   // `on_readable`: one wake-up takes all replies, and their kernel stamps make up for the wait.
+  // Without stamps it is always zero, since the nap would count as round trip.
   Duration nap() const { return nap_; }
 
   // Called with each report that goes on the page.

@@ -113,8 +113,7 @@ void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue, const 
     keys_ = briefing.keys;
     responder_.set_keys(*keys_);
   }
-  const auto arrived_by = clock_.now_after_packets(briefing.baseline);
-  if (!arrived_by) {
+  if (!clock_.now_after_packets(briefing.baseline)) {
     counts_.unclocked += batch.size();
     control_->wake();
     return;
@@ -124,13 +123,12 @@ void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue, const 
   // alone, until a backlog makes the calls that it saves worth more.
   const size_t group = batch.size() >= kBacklog ? batch.size() / 4 : 1;
   for (size_t first = 0; first < batch.size(); first += group) {
-    answer(batch.subspan(first, std::min(group, batch.size() - first)), queue, socket, *arrived_by,
-           briefing);
+    answer(batch.subspan(first, std::min(group, batch.size() - first)), queue, socket, briefing);
   }
 }
 
 void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue, const UdpSocket& socket,
-                         const Instant& arrived_by, const Briefing& briefing) {
+                         const Briefing& briefing) {
   const auto now = clock_.now(briefing.baseline);
   if (!now) {
     counts_.unclocked += group.size();
@@ -139,7 +137,7 @@ void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue, const
   std::array<Sending, kLargestGroup> sendings;
   size_t count = 0;
   for (const Received& request : group) {
-    const LocalTime received = request.stamp ? clock_.received(*request.stamp) : arrived_by.ticks;
+    const LocalTime received = clock_.received(request.stamp);
     Response response =
         responder_.respond(request.bytes, received, *now, briefing.service, replies_[count]);
     if (response.handback) {

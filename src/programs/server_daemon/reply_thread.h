@@ -79,7 +79,7 @@ class ReplyThread {
   // Replies leave the way that the batch came: by `queue`, or if that is null, by `socket`.
   void serve(std::span<const Received> batch, XdpQueue* queue, const UdpSocket& socket);
   void answer(std::span<const Received> group, XdpQueue* queue, const UdpSocket& socket,
-              const Instant& arrived_by, const Briefing& briefing);
+              const Briefing& briefing);
   void pass_on(std::optional<Sighting>&& sighting, const Address& from);
   // Nothing, unless the kernel should answer for the next moment.
   std::optional<Lease> new_lease(const Lessor& lessor);
