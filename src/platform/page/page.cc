@@ -1,6 +1,7 @@
 #include "platform/page/page.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -48,10 +49,12 @@ bool write_page(int fd, const PageWords& words = {}) {
 }
 
 // The lock belongs to the open file, which the mapping keeps open. Unlike `flock`, it has a kind
-// that only those who may write the file can take: F_WRLCK.
+// that only those who may write the file can take: F_WRLCK. Older releases of gVisor have
+// only `flock`.
 bool lock(const Fd& fd, short kind) {
   struct flock whole{.l_type = kind, .l_whence = SEEK_SET};
-  return fcntl(fd.get(), F_OFD_SETLK, &whole) == 0;
+  if (fcntl(fd.get(), F_OFD_SETLK, &whole) == 0) return true;
+  return errno == EINVAL && flock(fd.get(), (kind == F_WRLCK ? LOCK_EX : LOCK_SH) | LOCK_NB) == 0;
 }
 
 // The page appears whole and locked or not at all, and never replaces one that appeared meanwhile.
