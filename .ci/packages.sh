@@ -15,7 +15,8 @@ declare -A packages=(
              python3-wheel"
   [ledger]="postgresql-15 postgresql-server-dev-15 python3-psycopg"
   [ci]="ccache clang-19 llvm-19 libclang-rt-19-dev spin python3-z3 systemd chromium lintian
-        bubblewrap iproute2 openssl nftables patchelf strace python3-numpy python3-yaml"
+        bubblewrap iproute2 openssl nftables patchelf strace python3-numpy python3-yaml
+        qemu-system-x86"
 )
 
 as_root() {

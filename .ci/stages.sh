@@ -74,7 +74,21 @@ unpack() {
 # from_conda NAME PACKAGE...: into $tools/NAME, for what Debian lacks.
 from_conda() { [[ -d $tools/$1/bin ]] || micromamba create -y -q -p "$tools/$1" -c conda-forge "${@:2}"; }
 
+# guest_machine: the parts of the cases' emulated machine, under one root. Installing the kernel
+# would make this machine boot it.
+guest_machine() {
+  local tools=$tools/guest part
+  [[ -d $tools/boot ]] ||
+    unpack "$(apt-cache depends linux-image-cloud-amd64 | awk '/Depends:/ { print $2; exit }')"
+  unpack busybox-static
+  for part in bin/qemu-system-x86_64 share/qemu share/seabios; do
+    mkdir -p "$tools/usr/${part%/*}" && ln -sfn "/usr/$part" "$tools/usr/$part"
+  done
+}
+
 stage_case_tools() {
+  guest_machine
+  unpack runsc
   unpack chrony
   unpack prometheus
   from_conda kubernetes kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd

@@ -95,7 +95,7 @@ class WidthProbe {
     for (const Received& packet : packets) {
       const auto reply = open_reply(packet.bytes, keys_);
       if (!reply || reply->nonce != nonce_ || !packet.stamp) continue;
-      added_.push_back(reply->half_width(clock_.received(*packet.stamp) - sent, 0ns) -
+      added_.push_back(reply->half_width(clock_.received(packet.stamp) - sent, 0ns) -
                        reply->times.cluster().parts.unpacked().total());
     }
   }

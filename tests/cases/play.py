@@ -33,6 +33,8 @@ def environment() -> dict[str, str]:
         "CHRONYD": "usr/sbin/chronyd",
         "PROMETHEUS": "usr/bin/prometheus",
         "PROMTOOL": "usr/bin/promtool",
+        "GUEST_ROOT": "guest",
+        "GVISOR": "usr/bin/runsc",
         "HELM": "kubernetes/bin/helm",
         "JAVA_HOME": "jdk21/lib/jvm",
         "OLD_PG_CONFIG": "old-postgres/bin/pg_config",

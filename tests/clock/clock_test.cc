@@ -116,7 +116,7 @@ bool stamps_beat_the_queue(Clock& clock, const UdpSocket& socket) {
   const LocalTime after = clock.read().instant.ticks;
   const auto arrival = packets.empty() ? std::nullopt : packets[0].stamp;
   if (!sent || !arrival) return false;
-  const LocalTime received = clock.received(*arrival);
+  const LocalTime received = clock.received(arrival);
   EXPECT_TRUE(before <= sent->ticks && sent->ticks <= received && received <= after);
   return sent->ticks > before && received < after - 10ms;
 }
@@ -132,6 +132,19 @@ TEST_F(SoftwareNode, KernelStampsTakeTheQueueOutOnBothKindsOfClock) {
     while (tries < 200 && !stamps_beat_the_queue(*tested, socket)) ++tries;
     EXPECT_LT(tries, 200);
   }
+}
+
+TEST_F(SoftwareNode, StampsAreReliedOnOnlyWhileTheLastOneWorked) {
+  EXPECT_FALSE(clock.stamps_work());
+  const Duration stamp = system_clock(CLOCK_REALTIME) - 1us;
+  const LocalTime now = clock.read().instant.ticks;
+  for (const auto useless : {std::optional<Duration>(), std::optional(stamp + 1h)}) {
+    clock.received(stamp);
+    EXPECT_TRUE(clock.stamps_work());
+    EXPECT_LE(clock.received(useless), now);
+    EXPECT_FALSE(clock.stamps_work());
+  }
+  EXPECT_EQ(clock.received(std::nullopt), now);
 }
 
 TEST_F(SoftwareNode, AStampFromBeforeAJumpIsNotPlacedBeforeIt) {

@@ -95,6 +95,17 @@ TEST(WallHistory, AWaitInAQueueCostsAThirdOfTheWayToTheNearerSampleAtMost) {
   EXPECT_LT(loss(100us, 8ms, -83'333), 50us);
 }
 
+TEST(WallHistory, SamplesThatMayHideAStepPlaceNoStamp) {
+  for (const std::optional<int64_t> steps : {std::optional<int64_t>(7), std::optional<int64_t>()}) {
+    WallHistory history;
+    for (const Duration at : {10ms, 20ms})
+      history.add({.wall = 1h + at, .before = at, .after = at, .steps = steps});
+    EXPECT_EQ(history.can_place(1h + 11ms), steps.has_value());
+    EXPECT_EQ(history.no_earlier(1h + 11ms) < 20ms, steps.has_value());
+    EXPECT_FALSE(history.can_place(1h + 21ms));
+  }
+}
+
 TEST(WallHistory, SlewsThatCancelOutBetweenTwoSamplesMakeNoStampTooGood) {
   for (const int64_t ppm : {-100'000, 100'000}) {
     Model model;

@@ -16,6 +16,6 @@ A new tester, a model, recalled that chronyd sets TAI's offset just after its fi
 
 **What stays.** Reads and replies between the second step and the daemon's next look or two. Steps that cancel exactly while no daemon runs (`too_wide_host_reads_again`).
 
-**Tested only on software clocks,** which count their steps as we read the kernel to do, since no test may step the machine's clock. `WallStepAlarm.ReadsTheKernelsCount` reads a real timer's count, but sets that by an `ioctl`.
+**At first tested only on software clocks,** which [hid a bug](step-by-zero-ends-the-era.md), and which count their steps as we read the kernel to do, since no test may step the machine's clock. `WallStepAlarm.ReadsTheKernelsCount` reads a real timer's count, but sets that by an `ioctl`.
 
 Tests: `quick_step_back_hides_a_freeze` and `SoftwareNode.OnlyStepsBetweenTheSameTwoLooksAreMissed`.
