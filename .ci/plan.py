@@ -11,8 +11,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/support"))
 from schedule import CORES, ROOT, Check, from_json, tests_in  # noqa: E402
 
-THREADED_PARTS = ["agent_daemon", "cli", "clock", "judge", "lab_run", "ledger", "monitor", "os",
-                  "reader", "server_daemon", "xdp"]
+THREADED_PARTS = ["agent_daemon", "cli", "clock", "judge", "lab_run", "lanes", "ledger", "monitor",
+                  "os", "reader", "server_daemon", "xdp"]
 FUZZERS = sorted(file.stem for file in ROOT.glob("tests/fuzz/*.cc"))
 # Any other check fails if it skips itself. tests/cases/play.py knows which cases may, and the stage
 # `chrony` runs those two tests.
