@@ -14,16 +14,12 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::StartsWith;
 
-// Its limits are a target, which the protocol does not reach yet.
-constexpr std::string_view kBenchmark = SOURCE_DIR "/scenarios/global.toml";
-
 std::vector<std::string> scenario_files() {
   std::vector<std::string> files;
   for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/tests/sim/faults",
                              SOURCE_DIR "/tests/sim/regressions"}) {
     for (const auto& file : std::filesystem::recursive_directory_iterator(folder)) {
-      if (file.path().extension() == ".toml" && file.path() != kBenchmark)
-        files.push_back(file.path());
+      if (file.path().extension() == ".toml") files.push_back(file.path());
     }
   }
   std::ranges::sort(files);
@@ -93,6 +89,17 @@ TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
   EXPECT_EQ(actions.size(), static_cast<size_t>(Action::recover) + 1);
 }
 
+TEST(Swarm, DrawsOverFourFaultsASeed) {
+  for (const uint32_t level : {kDatedErasLevel, kOwnScopesLevel}) {
+    for (uint64_t first = 1; first <= 400; first += 50) {
+      size_t faults = 0;
+      for (uint64_t seed = first; seed < first + 50; ++seed)
+        faults += draw_scenario(seed, level).faults.size();
+      EXPECT_GT(faults, 200U) << "at level " << level << ", from seed " << first;
+    }
+  }
+}
+
 using Seeds = testing::TestWithParam<std::tuple<uint32_t, uint64_t>>;
 
 // By feature level and seed, the start of the one failure that an open bug causes.
@@ -106,25 +113,29 @@ const std::map<std::pair<uint32_t, uint64_t>, std::string_view> kOpenSeeds{
 };
 
 TEST_P(Seeds, FailOnlyByOpenBugs) {
-  SwarmOptions options{.seeds = 50, .jobs = 2};
-  std::tie(options.feature_level, options.first) = GetParam();
-  SwarmResult result = run_swarm(options);
-  for (const auto& [key, failure] : kOpenSeeds) {
-    const auto [level, seed] = key;
-    if (level != options.feature_level || seed - options.first >= options.seeds) continue;
-    EXPECT_THAT(result.failures[seed], ElementsAre(StartsWith(failure))) << seed;
-    result.failures.erase(seed);
+  const auto [level, seed] = GetParam();
+  SwarmResult result = run_swarm({.first = seed, .seeds = 1, .feature_level = level});
+  if (const auto open = kOpenSeeds.find({level, seed}); open != kOpenSeeds.end()) {
+    EXPECT_THAT(result.failures[seed], ElementsAre(StartsWith(open->second)));
+  } else {
+    EXPECT_THAT(result.failures, IsEmpty());
   }
-  EXPECT_THAT(result.failures, IsEmpty());
-  EXPECT_GT(result.counts.at("faults"), 200U);
+  EXPECT_GT(result.counts["faults"], 0U);
 }
 
+std::string name_of_seed(const testing::TestParamInfo<Seeds::ParamType>& seed) {
+  return fmt::format("level_{}_seed_{}", std::get<0>(seed.param), std::get<1>(seed.param));
+}
+
+// Each seed is a test of its own, because a few take a hundred times as long as the rest.
 INSTANTIATE_TEST_SUITE_P(Swarm, Seeds,
                          testing::Combine(testing::Values(kDatedErasLevel, kOwnScopesLevel),
-                                          testing::Range<uint64_t>(1, 300, 50)));
+                                          testing::Range<uint64_t>(1, 301)),
+                         name_of_seed);
 INSTANTIATE_TEST_SUITE_P(OwnScopesSwarm, Seeds,
                          testing::Combine(testing::Values(kOwnScopesLevel),
-                                          testing::Range<uint64_t>(301, 400, 50)));
+                                          testing::Range<uint64_t>(301, 401)),
+                         name_of_seed);
 
 }  // namespace
 }  // namespace sc::lab
