@@ -1,30 +1,46 @@
-"""What CI checks. Checks of one size start in the order given here, so long ones come first."""
+"""What CI checks. docs/internals/ci.md says why."""
 
+import math
 import os
-import re
 import subprocess
-import sys
+import zlib
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from pathlib import Path
+from functools import cache
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/support"))
-from schedule import CORES, ROOT, Check, from_json, tests_in  # noqa: E402
+import changes
+import costs
+from check import CORES, ROOT, Check, from_json
+from ctests import tests_in
 
-THREADED_PARTS = ["agent_daemon", "cli", "clock", "judge", "lab_run", "lanes", "ledger", "monitor",
-                  "os", "reader", "server_daemon", "xdp"]
+LAST_RELEASE = "a6e6e6e2"  # the static analyzer has seen all that is unchanged since
+THREADED_PARTS = ["agent_daemon", "cli", "clock", "judge", "lab_run", "ledger", "monitor", "os",
+                  "reader", "server_daemon", "xdp"]
+SIMULATED_PARTS = ["quorum", "sim", "steering"]  # their long tests run under UBSan
 FUZZERS = sorted(file.stem for file in ROOT.glob("tests/fuzz/*.cc"))
 # Any other check fails if it skips itself. tests/cases/play.py knows which cases may, and the stage
 # `chrony` runs those two tests.
 MAY_SKIP = ["cases/*", "*/Ntp.ChronyFollowsTheFeed", "*/Utc.ComesFromChronyd"]
 REPORTS = ROOT / "build-ci/reports"
+# ASan runs one in so many of the long tests. It leaves out those that would take it many minutes.
+ASAN_SAMPLE = 10
+ASAN_SAMPLE_MOST_CPU_S = 40  # in the release build
+UNMEASURED_CPU_S = 30
+
+
+@dataclass
+class Extent:
+    whole: bool  # whether `./dev test` follows, and all stages run
+    release: bool
+    changed: set[str] | None  # the only files to lint
 
 
 @dataclass
 class Stage:
     name: str
-    needs: list[str]  # stages of SETUP
+    needs: list[str]  # checks of `setup`
     checks: Callable[[], list[Check]]  # called once those have run
+    is_due: Callable[[Check], bool] = lambda _: True  # any other runs only if a pattern names it
 
 
 def shell_function(stage: str, jobs: int, *arguments: str) -> list[str]:
@@ -34,15 +50,14 @@ def shell_function(stage: str, jobs: int, *arguments: str) -> list[str]:
 
 
 def build(name: str, *targets: str) -> Check:
-    """On a large machine all start at once. Each has more jobs than its share of the cores, so that
-    the long builds take over those of the short ones."""
-    return Check(name, shell_function(name, max(2, CORES // 2), *targets), max(1, CORES // 8),
-                 timeout_s=3600)
+    """Two run at a time. Each has more jobs than its share of the cores, so that it can use the
+    other's while that one configures or links."""
+    return Check(name, shell_function(name, max(2, CORES * 3 // 4), *targets),
+                 cores=max(1, (CORES - 1) // 2), expected_s=math.inf, timeout_s=3600)
 
 
-def script(name: str, needs: list[str], cores: int = 4, alone: bool = False) -> Stage:
-    check = Check(name, shell_function(name, cores), cores, realtime=True, alone=alone,
-                  timeout_s=1800)
+def script(name: str, needs: list[str], cores: int = 4) -> Stage:
+    check = Check(name, shell_function(name, cores), cores, realtime=True, timeout_s=1800)
     return Stage(name, ["build", *needs], lambda: [check])
 
 
@@ -50,12 +65,14 @@ def listed_by(*command: str) -> list[Check]:
     return from_json(subprocess.check_output(command, cwd=ROOT, text=True))
 
 
-def lint() -> list[Check]:
-    files = subprocess.check_output(
-        ["git", "ls-files", "--cached", "--others", "--exclude-standard", "*.c", "*.cc"],
-        cwd=ROOT, text=True).splitlines()
-    return [Check("lint/all-but-clang-tidy", [".ci/lint", "--no-tidy"]),
-            *(Check(f"lint/{file}", [".ci/lint", "--only-tidy", file]) for file in sorted(files))]
+def lint(extent: Extent) -> list[Check]:
+    seen = set() if extent.release else changes.untouched_sources(
+        changes.changed_since(LAST_RELEASE), ROOT / "build")
+    only = sorted(extent.changed or ())
+    return [Check("lint/all-but-clang-tidy", [".ci/lint", "--no-tidy", *only], timeout_s=3600),
+            *(Check(f"lint/{file}",
+                    [".ci/lint", "--only-tidy", *["--no-analyzer"] * (file in seen), file])
+              for file in changes.files("*.c", "*.cc"))]
 
 
 def upgrades() -> list[Check]:
@@ -77,30 +94,50 @@ def fuzz() -> list[Check]:
             for name in FUZZERS]
 
 
-def tests(stage: str, folder: str, parts: list[str] | None = None) -> list[Check]:
-    return [replace(test, name=f"{stage}/{test.name}") for test in tests_in(ROOT / folder)
-            if parts is None or is_of(test, parts)]
+def release_cpu_s(test: Check) -> float:
+    if cost := costs.table().get(f"test/{test.name.partition('/')[2]}"):
+        return cost.cpu_s
+    return UNMEASURED_CPU_S if is_long(test) else 0
+
+
+def is_long(test: Check) -> bool:
+    return "long" in test.labels
+
+
+def is_long_simulation(test: Check) -> bool:
+    return is_long(test) and is_of(test, SIMULATED_PARTS)
 
 
 def is_of(test: Check, parts: list[str]) -> bool:
-    return any(part in test.properties.get("LABELS", []) or test.name == f"{part}_test_NOT_BUILT"
-               for part in parts)
+    return any(part in test.labels or test.name == f"{part}_test_NOT_BUILT" for part in parts)
 
 
-def reports_of(name: str) -> Path:
-    """Sanitizers add a process's number to it."""
-    return REPORTS / name.replace("/", "-")[:200]
+def tests(stage: str, folder: str, parts: list[str] | None = None) -> list[Check]:
+    checks = [replace(test, name=f"{stage}/{test.name}") for test in tests_in(ROOT / folder)
+              if parts is None or is_of(test, parts)]
+    return [check if check.realtime else
+            replace(check, expected_s=release_cpu_s(check) * costs.SLOWDOWN.get(stage, 1))
+            for check in checks]
 
 
 def sanitized(stage: str, parts: list[str] | None = None) -> list[Check]:
     checks = tests(stage, f"build-ci/{stage}", parts)
     for check in checks:
-        options = f"log_path='{reports_of(check.name)}':print_stacktrace=1"
+        check.reports = str(REPORTS / check.name.replace("/", "-")[:200])
+        options = f"log_path='{check.reports}':print_stacktrace=1"
         check.timeout_s *= 4  # the longest simulations take 30 minutes under ASan
         check.command[:0] = ["env", *(f"{tool}SAN_OPTIONS={options}" for tool in ("A", "UB", "T"))]
-    # Swarms and long cuts take minutes, so they start first.
-    slow = re.compile("Swarm|Passes/.*(cut|split)")
-    return sorted(checks, key=lambda check: not slow.search(check.name))
+    return checks
+
+
+@cache
+def commit() -> str:
+    return changes.git("rev-parse", "HEAD")[0]
+
+
+def is_in_asans_sample(test: Check) -> bool:
+    drawn = zlib.crc32(f"{commit()} {test.name}".encode()) % ASAN_SAMPLE == 0
+    return drawn and release_cpu_s(test) <= ASAN_SAMPLE_MOST_CPU_S
 
 
 def cases() -> list[Check]:
@@ -109,34 +146,47 @@ def cases() -> list[Check]:
             for case in listed_by("tests/cases/run", "--list")]
 
 
-SETUP = [
-    Check("case_tools", shell_function("case_tools", 1), timeout_s=1800),
-    build("build_asan"),
-    build("build"),
-    build("build_planted"),
-    build("build_tsan", *(f"{part}_test" for part in THREADED_PARTS)),
-    build("build_releases"),
-    build("build_fuzz", *(f"fuzz_{name}" for name in FUZZERS)),
-]
+def setup() -> list[Check]:
+    """In this order. The checks in real time take longest, so the builds for them come first."""
+    return [
+        Check("case_tools", shell_function("case_tools", 1), expected_s=math.inf, timeout_s=1800),
+        build("build"),
+        build("build_releases"),
+        build("build_asan"),
+        build("build_ubsan", *(f"{part}_test" for part in SIMULATED_PARTS)),
+        build("build_planted"),
+        build("build_tsan", *(f"{part}_test" for part in THREADED_PARTS)),
+        build("build_fuzz", *(f"fuzz_{name}" for name in FUZZERS)),
+    ]
 
-STAGES = [
-    script("install", ["build_releases"]),
-    script("kubernetes", ["case_tools"]),
-    Stage("upgrade", ["build", "build_releases"], upgrades),
-    script("prometheus", ["case_tools"]),
-    script("chrony", ["case_tools"]),
-    script("pages", []),
-    script("xdp", []),
-    script("demo", []),
-    script("example", []),
-    Stage("model", [], models),
-    Stage("cases", ["build", "build_releases", "case_tools"], cases),
-    Stage("planted", ["build_planted"], lambda: listed_by("tests/planted/run.py", "list")),
-    Stage("asan", ["build_asan"], lambda: sanitized("asan")),
-    Stage("tsan", ["build_tsan"], lambda: sanitized("tsan", THREADED_PARTS)),
-    Stage("fuzz", ["build_fuzz"], fuzz),
-    Stage("lint", ["build"], lint),
-]
 
-# A whole run leaves these to `./dev test`.
-TEST = Stage("test", ["build"], lambda: tests("test", "build"))
+def stages(extent: Extent) -> list[Stage]:
+    def is_due_in_release_build(test: Check) -> bool:
+        if not test.realtime and not is_long(test):
+            return not extent.whole
+        return extent.release or not is_long_simulation(test)
+
+    def is_due_under_asan(test: Check) -> bool:
+        return extent.release or not is_long_simulation(test) or is_in_asans_sample(test)
+
+    return [
+        script("install", ["build_releases"]),
+        script("kubernetes", ["case_tools"]),
+        Stage("upgrade", ["build", "build_releases"], upgrades),
+        script("prometheus", ["case_tools"]),
+        script("chrony", ["case_tools"]),
+        script("pages", []),
+        script("xdp", []),
+        script("demo", []),
+        script("example", []),
+        Stage("model", [], models),
+        Stage("cases", ["build", "build_releases", "case_tools"], cases),
+        Stage("planted", ["build_planted"], lambda: listed_by("tests/planted/run.py", "list")),
+        Stage("test", ["build"], lambda: tests("test", "build"), is_due_in_release_build),
+        Stage("ubsan", ["build_ubsan"], lambda: sanitized("ubsan", SIMULATED_PARTS),
+              lambda test: is_long_simulation(test) or test.name.endswith("_NOT_BUILT")),
+        Stage("asan", ["build_asan"], lambda: sanitized("asan"), is_due_under_asan),
+        Stage("tsan", ["build_tsan"], lambda: sanitized("tsan", THREADED_PARTS)),
+        Stage("fuzz", ["build_fuzz"], fuzz),
+        Stage("lint", ["build"], lambda: lint(extent)),
+    ]

@@ -31,6 +31,12 @@ stage_build_asan() {
   compile build-ci/asan
 }
 
+# stage_build_ubsan TARGET...
+stage_build_ubsan() {
+  variant ubsan '-O2 -gline-tables-only' -DSPANCLOCK_SANITIZE=undefined
+  compile build-ci/ubsan "$@"
+}
+
 # stage_build_tsan TARGET...
 stage_build_tsan() {
   variant tsan '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=thread

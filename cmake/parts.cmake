@@ -25,8 +25,8 @@ function(spanclock_part name)
 endfunction()
 
 # The tests of these parts read no clock and start no process, so a busy machine can't fail them.
-set(SPANCLOCK_PURE_TESTS admin agent base cluster lanes quorum recovery scenario server sim steering
-    sync time wire)
+set(SPANCLOCK_PURE_TESTS admin agent base cluster quorum recovery scenario server sim steering sync
+    time wire)
 # Any other test may start a cluster in real time, so ctest keeps this many cores free for it.
 set(SPANCLOCK_REALTIME_CORES 2)
 
@@ -34,7 +34,7 @@ set(SPANCLOCK_REALTIME_CORES 2)
 function(spanclock_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} spanclock_test_main)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   if(name IN_LIST SPANCLOCK_PURE_TESTS)
     set_property(DIRECTORY PROPERTY LABELS pure)
@@ -45,6 +45,16 @@ function(spanclock_test name)
   endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                        PROPERTIES LABELS ${name} ${schedule})
+  if(name IN_LIST SPANCLOCK_PURE_TESTS)
+    file(CONFIGURE OUTPUT labels.cmake @ONLY CONTENT [[
+set(part @name@)
+set(tests ${@name@_test_TESTS})
+set(costs "@PROJECT_SOURCE_DIR@/tests/costs.tsv")
+include("@PROJECT_SOURCE_DIR@/cmake/label_long_tests.cmake")
+]])
+    set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
+                 ${CMAKE_CURRENT_BINARY_DIR}/labels.cmake)
+  endif()
 endfunction()
 
 # spanclock_embed(TARGET FUNCTION FILE): defines `std::string_view sc::FUNCTION()` as FILE's text.

@@ -23,9 +23,7 @@ class Feed {
  public:
   // Reads reach the judge in batches, and judging one can take a millisecond. A thread of the
   // feed's own, on the cores of the thread that opens it, spares the reader that.
-  // With `when_idle`, a batch ends only in `idle` or with its second. So a caller that idles all
-  // feeds in turn, also as each second begins, fixes the order in which the judge hears of reads.
-  enum class Handing : uint8_t { at_once, in_background, when_idle };
+  enum class Handing : uint8_t { at_once, in_background };
 
   Feed(const Feed&) = delete;
   Feed& operator=(const Feed&) = delete;

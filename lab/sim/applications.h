@@ -11,9 +11,8 @@ namespace sc::lab {
 
 class Applications : public Actor {
  public:
-  // Those on the hosts of one lane.
-  Applications(World& world, std::deque<HostMachine>& hosts, LaneIndex lane);
-  void begin();  // in that lane
+  Applications(World& world, std::deque<HostMachine>& hosts);
+  void begin();
 
   // The share of the scenario's stamps that is simulated.
   double sampled_share() const;
@@ -33,11 +32,10 @@ class Applications : public Actor {
   void wait(const Wait& wait, const Span& span);
 
   World& world_;
-  std::vector<HostMachine*> hosts_;
+  std::deque<HostMachine>& hosts_;
   Random random_;
-  uint32_t slices_ = 0;
-  double stamps_per_s_;             // of all lanes
-  double share_ = 1;                // of those
+  uint32_t slices_;
+  double stamps_per_s_;
   std::vector<double> load_below_;  // by host: its load, and that of all before it
   Cloakroom<Wait> waits_;
 };

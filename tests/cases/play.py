@@ -9,6 +9,9 @@ import sys
 import tomllib
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "support"))
+from check import LATE, SKIP  # noqa: E402
+
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 RUNNERS = {
@@ -16,8 +19,7 @@ RUNNERS = {
     ".sh": ["bash"],
     ".toml": ["build/bin/spanclock-lab", "sim", "--quiet"],
 }
-OUTCOMES = {0: "right", 1: "wrong", 2: "no scene"}
-SKIP = 77  # the exit status that gives no verdict
+OUTCOMES = {0: "right", 1: "wrong", 2: "no scene", LATE: "late or wide"}
 TIMEOUT_S = 400
 # These play four hours as fast as the machine can, which has taken from 3 to over 7 minutes.
 LONG_CASES = {"slew_keeps_pulses_numbered", "wide_reference_numbers_its_own_pulses"}
@@ -52,7 +54,8 @@ def environment() -> dict[str, str]:
 
 
 def timeout_s(case: Path) -> int:
-    return 3 * TIMEOUT_S if case.stem in LONG_CASES else TIMEOUT_S
+    """A scenario runs only on cores that are idle, so it may have to wait for them."""
+    return 3 * TIMEOUT_S if case.stem in LONG_CASES or case.suffix == ".toml" else TIMEOUT_S
 
 
 def expected(case: Path, control: bool) -> set[str]:
@@ -99,13 +102,16 @@ def main() -> int:
     case = options.case.resolve()
     outcome, output = play(case, options.control)
     wanted = expected(case, options.control)
-    if outcome == "wrong" and outcome in wanted and not is_known_failure(case, output):
-        outcome = "wrong in a way that open.toml doesn't name"
+    if outcome in ("wrong", "late or wide") and "wrong" in wanted:
+        if is_known_failure(case, output):
+            outcome = "wrong"
+        elif outcome == "wrong":
+            outcome = "wrong in a way that open.toml doesn't name"
     print(f"{output}\nEnded {outcome}, and must end {' or '.join(sorted(wanted))}")
     may_set_no_scene = not options.control and case.stem in {*FLOODS, *OPEN["sometimes"]}
     if outcome == "no scene" and (may_set_no_scene or not options.alone):
         return SKIP
-    return 0 if outcome in wanted else 1
+    return 0 if outcome in wanted else LATE if outcome == "late or wide" else 1
 
 
 if __name__ == "__main__":

@@ -19,8 +19,10 @@ from string import Template
 from typing import Iterator
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
-import schedule  # noqa: E402
-from source_copy import ROOT, copy_tree  # noqa: E402
+from check import LATE, ROOT, Check, to_json  # noqa: E402
+from ctests import tests_in  # noqa: E402
+from schedule import Schedule  # noqa: E402
+from source_copy import copy_tree  # noqa: E402
 
 SEEDS = 300
 TIMEOUT_S = 600
@@ -115,17 +117,20 @@ def run(folder: Path, bug: str, command: str) -> "subprocess.CompletedProcess[st
     return done
 
 
-def trial(folder: Path, command: str, bugs: list[str]) -> list[str]:
-    """What is wrong. Each variant that is tried must pass with no bug, and one fail with each."""
+def trial(folder: Path, command: str, bugs: list[str]) -> int:
+    """An exit status. Each variant that is tried must pass with no bug, and one fail with each."""
     for variant in variants(command):
         if (clean := run(folder, "", variant)).returncode != 0:
-            return [f"fails without any bug: {variant}\n{clean.stdout[-2000:]}"]
+            print(f"fails without any bug: {variant}\n{clean.stdout[-2000:]}")
+            return LATE if clean.returncode == LATE else 1
         codes = {bug: run(folder, bug, variant).returncode for bug in bugs}
         if stuck := [bug for bug in bugs if codes[bug] == TIMED_OUT]:
-            return [f"timed out with the bug '{bug}': {variant}" for bug in stuck]
+            print(f"timed out with the bugs {stuck}: {variant}")
+            return 1
         if not (bugs := [bug for bug in bugs if codes[bug] == 0]):
-            break
-    return [f"[{bug}] is not caught by: {command}" for bug in bugs]
+            return 0
+    print(*(f"[{bug}] is not caught by: {command}" for bug in bugs), sep="\n")
+    return 1
 
 
 def bugs_by_command(bugs: list[Bug]) -> dict[str, list[str]]:
@@ -136,16 +141,16 @@ def bugs_by_command(bugs: list[Bug]) -> dict[str, list[str]]:
     return to_catch
 
 
-def checks(folder: Path, bugs: list[Bug]) -> list[schedule.Check]:
+def checks(folder: Path, bugs: list[Bug]) -> list[Check]:
     """One for each command, named after its first bug. The simulator's take longest."""
-    tests = {Path(test.command[0]).name.removesuffix("_NOT_BUILT"): test
-             for test in schedule.tests_in(folder / "build")}
+    tests = {Path(test.command[1]).name.removesuffix("_NOT_BUILT"): test  # after `env`
+             for test in tests_in(folder / "build")}
     found = []
     for command, names in bugs_by_command(bugs).items():
         first = next(bug for bug in bugs if bug.name == names[0])
         simulated = command.startswith(("spanclock-lab sim ", "spanclock-lab swarm "))
-        like = schedule.Check("", []) if simulated else tests[command.split()[0]]
-        found.append((not simulated, schedule.Check(
+        like = Check("", []) if simulated else tests[command.split()[0]]
+        found.append((not simulated, Check(
             f"planted/{first.part}/{first.name}/{first.caught_by.index(command) + 1}",
             [sys.executable, __file__, "try", *names, f"--folder={folder}", f"--command={command}"],
             cores=like.cores, realtime=like.realtime, timeout_s=1800)))
@@ -154,9 +159,7 @@ def checks(folder: Path, bugs: list[Bug]) -> list[schedule.Check]:
 
 def uncaught(folder: Path, bugs: list[Bug]) -> list[str]:
     return [f"{result.name}: {result.output}"
-            for realtime in (False, True)
-            for result in schedule.run([check for check in checks(folder, bugs)
-                                        if check.realtime == realtime], folder / "logs")
+            for result in Schedule(folder / "logs").run(checks(folder, bugs))
             if result.verdict != "ok"]
 
 
@@ -171,14 +174,14 @@ def main() -> int:
     args = parser.parse_args()
     folder = args.folder.resolve()
     if args.step == "try":
-        sys.exit("\n".join(trial(folder, args.command, args.bugs)) or None)
+        return trial(folder, args.command, args.bugs)
 
     bugs = listed_bugs()
     if unknown := set(args.bugs) - {name for bug in bugs for name in (bug.name, bug.part)}:
         parser.error(f"no such bug or part: {' '.join(sorted(unknown))}")
     chosen = [bug for bug in bugs if not args.bugs or {bug.name, bug.part} & set(args.bugs)]
     if args.step == "list":
-        print(schedule.to_json(checks(folder, chosen)))
+        print(to_json(checks(folder, chosen)))
         return 0
     edited, problems = plant(bugs)
     problems += unguarded(bugs)

@@ -1,82 +1,29 @@
-"""Hands commands to ctest, which shares the cores among them, and reads back how each ended."""
+"""Shares the machine among checks, and decides which may be played again.
 
-import json
+There are two lanes, and each has all the cores. Real-time checks mostly sleep, and reserve more
+than they use. Pure checks take what is left under SCHED_IDLE, so that a real-time process gets a
+core as soon as it wakes. Linux gives each session a share of the CPU before it looks at policies,
+so a pure check must not call setsid.
+"""
+
+import glob
 import os
 import re
 import subprocess
-import tempfile
 import time
-from collections.abc import Sequence
-from dataclasses import asdict, dataclass, field, replace
+from collections.abc import Callable, Iterable
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any
-from xml.etree import ElementTree
 
-ROOT = Path(__file__).resolve().parents[2]
-CORES = len(os.sched_getaffinity(0))
-SLOTS = 2  # for each core, because ctest counts only whole ones
-# Runs a check with its output and CPU time in a log. Given a pipe, ctest would wait for any daemon
-# that the check left behind. It still reads the log's end, for signs of a skipped test.
-LOGGED = r"""TIMEFORMAT=$'\n%U+%S CPU s'
-{ time "$@"; } >"$0" 2>&1; status=$?; tail -n 100 "$0"; exit $status"""
-REPLAYED = "\n-- That try was skipped. Played again, alone:\n"
-CPU_LINE = re.compile(r"\n([\d.]+)\+([\d.]+) CPU s\n")
+from check import CORES, LATE, SKIP, Check, Result
+from stall_watch import MS, SHARED_LOG, StallWatch, raw
 
-
-@dataclass
-class Check:
-    name: str  # STAGE, or STAGE/...
-    command: list[str]
-    cores: float = 1  # how many to keep free for it, in halves
-    realtime: bool = False  # whether a busy machine could change its verdict
-    alone: bool = False
-    timeout_s: int = 900
-    # What to run once the machine is quiet, if `command` skips itself.
-    replay: list[str] = field(default_factory=list)
-    properties: dict[str, Any] = field(default_factory=dict)  # any more of ctest's
-
-    @property
-    def stage(self) -> str:
-        return self.name.partition("/")[0]
-
-
-@dataclass
-class Result:
-    name: str
-    verdict: str  # ok, skipped or FAILED
-    wall_s: float = 0
-    cpu_s: float = 0
-    output: str = ""
-
-    @property
-    def replayed(self) -> bool:
-        return REPLAYED in self.output
-
-
-def to_json(checks: Sequence[Check]) -> str:
-    return json.dumps([asdict(check) for check in checks], indent=1)
-
-
-def from_json(text: str) -> list[Check]:
-    return [Check(**fields) for fields in json.loads(text)]
-
-
-def tests_in(build: Path) -> list[Check]:
-    """The tests that CMake knows in a build folder."""
-    listing = subprocess.check_output(["ctest", "--test-dir", build, "--show-only=json-v1"])
-    checks = []
-    for test in json.loads(listing)["tests"]:
-        given = {item["name"]: item["value"] for item in test.get("properties", [])}
-        checks.append(Check(
-            test["name"], test.get("command", [test["name"]]),
-            cores=given.pop("PROCESSORS", 1), realtime="pure" not in given.get("LABELS", []),
-            alone=given.pop("RUN_SERIAL", False), properties=given))
-    return checks
-
-
-def quoted(value: Any) -> str:
-    text = ";".join(value) if isinstance(value, list) else str(value)
-    return f"[=====[{text}]=====]"
+# A stall this long has made a read miss its deadline. A shorter one explains nothing.
+EXPLAINING_STALL_MS = 10
+PROGRESS_EVERY_S = 60
+MOST_AT_ONCE = 1024
+TIMED_OUT = 124  # timeout's exit status
 
 
 def log_of(name: str, folder: Path) -> Path:
@@ -85,66 +32,147 @@ def log_of(name: str, folder: Path) -> Path:
     return log
 
 
-def as_cmake(check: Check, cost: int, log: Path) -> str:
-    properties = {"WORKING_DIRECTORY": ROOT, "TIMEOUT": check.timeout_s, **check.properties,
-                  "LABELS": check.stage, "COST": cost, "PROCESSORS": round(check.cores * SLOTS),
-                  "RUN_SERIAL": check.alone}
-    pairs = " ".join(f"{key} {quoted(value)}" for key, value in properties.items())
-    words = [check.name, "bash", "-c", LOGGED, log, *check.command]
-    return (f"add_test({' '.join(map(quoted, words))})\n"
-            f"set_tests_properties({quoted(check.name)} PROPERTIES {pairs})\n")
+def verdict_of(check: Check, status: int, output: str) -> str:
+    if status == 0:
+        return "skipped" if check.skip_pattern and re.search(check.skip_pattern, output) else "ok"
+    return {SKIP: "skipped", LATE: "LATE"}.get(status, "FAILED")
 
 
-def read_junit(file: Path) -> dict[str, Result]:
-    results = {}
-    for case in ElementTree.parse(file).iter("testcase") if file.exists() else ():
-        # ctest also calls a test skipped if it couldn't start it.
-        excuse = next((tag.get("message", "") for tag in case.iter("skipped")), "")
-        skipped = case.get("status") == "disabled" or excuse.startswith("SKIP_")
-        verdict = "ok" if case.get("status") == "run" else "skipped" if skipped else "FAILED"
-        name = case.attrib["name"]
-        results[name] = Result(name, verdict, float(case.get("time", 0)),
-                               output=case.findtext("system-out", ""))
-    return results
+def sanitizer_reports(check: Check) -> str:
+    files = glob.glob(f"{glob.escape(check.reports)}.[0-9]*") if check.reports else []
+    return "".join(f"\n{Path(file).read_text(errors='replace').partition('Shadow bytes')[0]}"
+                   for file in files)
 
 
-def with_log(result: Result, log: Path) -> Result:
-    output = log.read_text(errors="replace") if log.exists() else ""
-    if cpu := CPU_LINE.search(output):
-        return replace(result, cpu_s=sum(map(float, cpu.groups())),
-                       output=CPU_LINE.sub("", output).strip())
-    return replace(result, output=f"{output}\nIt was ended after {result.wall_s:.0f} s.")
+def reason_to_replay(check: Check, result: Result) -> str:
+    """A wrong answer has none, and neither has lateness on a machine that didn't stall."""
+    if result.verdict == "skipped" and check.replay:
+        return "it set no scene"
+    if result.verdict == "LATE" and check.realtime and result.stall_ms >= EXPLAINING_STALL_MS:
+        return f"it was late or wide beside a stall of {result.stall_ms:.0f} ms"
+    return ""
 
 
-def run_ctest(checks: Sequence[Check], folder: Path, cores: int,
-              deadline: int) -> dict[str, Result]:
-    if not checks or time.time() + 5 > deadline:  # ctest takes a past time for tomorrow's
-        return {}
-    # Given its record of past failures, ctest would start those first, whatever their cost.
-    with tempfile.TemporaryDirectory() as plan:
-        junit = Path(plan, "results.xml")
-        # It fills any slot that comes free, so a large check starts before the small, or after all.
-        in_order = sorted(checks, key=lambda check: (check.alone, -check.cores))
-        Path(plan, "CTestTestfile.cmake").write_text("".join(
-            as_cmake(check, len(checks) - place, log_of(check.name, folder))
-            for place, check in enumerate(in_order)))
-        subprocess.run(["ctest", "--parallel", str(cores * SLOTS), "--output-junit", junit,
-                        "--stop-time", time.strftime("%T", time.localtime(deadline))],
-                       cwd=plan, stdin=subprocess.DEVNULL)
-        return {name: with_log(result, log_of(name, folder))
-                for name, result in read_junit(junit).items()}
+@dataclass
+class Try:
+    check: Check
+    process: "subprocess.Popen[bytes]"
+    start: int
+    end: int = 0
+    cpu_s: float = 0
+
+    def wait(self) -> None:
+        _, status, usage = os.wait4(self.process.pid, 0)
+        self.end, self.cpu_s = raw(), usage.ru_utime + usage.ru_stime
+        self.process.returncode = os.waitstatus_to_exitcode(status)
 
 
-def run(checks: Sequence[Check], folder: Path, cores: int = CORES,
-        deadline: int = 0) -> list[Result]:
-    """Starts the largest checks first, and equals in their order, with logs in `folder`. One with
-    no result by the deadline, a Unix time, has failed."""
-    deadline = deadline or int(time.time()) + 12 * 3600
-    results = run_ctest(checks, folder, cores, deadline)
-    replays = [replace(check, command=check.replay, alone=True) for check in checks if check.replay
-               and check.name in results and results[check.name].verdict == "skipped"]
-    first_tries = {replay.name: results.pop(replay.name) for replay in replays}
-    for name, result in run_ctest(replays, folder, cores, deadline).items():
-        results[name] = replace(result, output=first_tries[name].output + REPLAYED + result.output)
-    return [results.get(check.name, Result(check.name, "FAILED", output="It never ran."))
-            for check in checks]
+class Schedule:
+    """Runs checks, with their logs in `folder`. One with no result by the deadline, a Unix time,
+    has failed."""
+
+    def __init__(self, folder: Path, cores: int = CORES, deadline: float = float("inf"),
+                 stalls: StallWatch | None = None) -> None:
+        self.folder, self.cores, self.deadline = folder, cores, deadline
+        self.stalls = stalls or StallWatch()
+        self.began = raw()
+        self.pure: list[Check] = []
+        self.realtime: list[Check] = []
+        self.alone: list[Check] = []
+        self.running: dict[Future[None], Try] = {}
+        self.first_tries: dict[str, Result] = {}  # of those that are played again
+
+    def run(self, checks: Iterable[Check],
+            then: Callable[[Result], Iterable[Check]] = lambda _: ()) -> list[Result]:
+        """Hands each result to `then`, which may give more checks to run."""
+        results: list[Result] = []
+        self.add(checks)
+        reported = time.monotonic()
+        with ThreadPoolExecutor(MOST_AT_ONCE) as waiters:
+            try:
+                while self.running or self.pure or self.realtime or self.alone:
+                    for result in self.step(waiters):
+                        results.append(result)
+                        self.add(then(result))
+                    if time.monotonic() - reported >= PROGRESS_EVERY_S:
+                        reported = time.monotonic()
+                        self.print_progress(results)
+            finally:
+                for unfinished in self.running.values():
+                    unfinished.process.terminate()
+        return results
+
+    def add(self, checks: Iterable[Check]) -> None:
+        """The longest start first, and equals in their order."""
+        if checks := list(checks):
+            for check in checks:
+                lane = self.alone if check.alone else self.realtime if check.realtime else self.pure
+                lane.append(check)
+            for lane in (self.pure, self.realtime):
+                lane.sort(key=lambda check: -check.expected_s)
+
+    def step(self, waiters: ThreadPoolExecutor) -> list[Result]:
+        """Starts all that fits, and waits for something to end."""
+        unplayed = []
+        while check := self.take_next():
+            if time.time() + 1 < self.deadline:
+                started = self.start(check)
+                self.running[waiters.submit(started.wait)] = started
+            else:
+                unplayed.append(Result(check.name, "FAILED", output="No time was left for it."))
+        ended = wait(self.running, PROGRESS_EVERY_S, FIRST_COMPLETED).done
+        judged = [self.judge(self.running.pop(future)) for future in ended]
+        return unplayed + [result for result in judged if result]
+
+    def take_next(self) -> Check | None:
+        """No check passes the first in its lane, or small ones would starve a large one."""
+        running = [each.check for each in self.running.values()]
+        if any(check.alone for check in running):
+            return None
+        for lane in (self.realtime, self.pure):
+            if lane:
+                taken = sum(check.cores for check in running if check.realtime == lane[0].realtime)
+                if taken == 0 or taken + lane[0].cores <= self.cores:
+                    return lane.pop(0)
+        return self.alone.pop(0) if self.alone and not running else None
+
+    def start(self, check: Check) -> Try:
+        limit_s = min(check.timeout_s, self.deadline - time.time())
+        idle = [] if check.realtime else ["chrt", "--idle", "0"]
+        # Given a pipe, we would wait for any daemon that the check left behind.
+        with log_of(check.name, self.folder).open("w") as log:
+            process = subprocess.Popen(
+                ["timeout", "--kill-after=10", f"{limit_s:.1f}", *idle, *check.command],
+                cwd=check.folder, env={**os.environ, SHARED_LOG: self.stalls.path},
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        return Try(check, process, raw())
+
+    def judge(self, ended: Try) -> Result | None:
+        """Gives nothing if the check is to be played again."""
+        check, status = ended.check, ended.process.returncode
+        output = log_of(check.name, self.folder).read_text(errors="replace").strip()
+        result = Result(check.name, verdict_of(check, status, output),
+                        wall_s=(ended.end - ended.start) / 1e9, cpu_s=ended.cpu_s,
+                        start_s=(ended.start - self.began) / 1e9, output=output)
+        if check.realtime:
+            result.stall_ms = self.stalls.longest(ended.start, ended.end) / MS
+        if status == TIMED_OUT:
+            result.output += f"\nIt was ended after {result.wall_s:.0f} s."
+        # A report fails the test even if it came from a daemon whose death the test didn't mind.
+        if reports := sanitizer_reports(check):
+            result.verdict, result.output = "FAILED", result.output + reports
+        if first := self.first_tries.get(check.name):
+            result.replayed = first.replayed
+            result.output = (f"{first.output}\n-- Played again, alone, because {first.replayed}:\n"
+                             f"{result.output}")
+        elif reason := reason_to_replay(check, result):
+            self.first_tries[check.name] = replace(result, replayed=reason)
+            self.add([replace(check, command=check.replay or check.command, alone=True)])
+            return None
+        return result
+
+    def print_progress(self, results: list[Result]) -> None:
+        print(f"{(raw() - self.began) / 1e9:5.0f} s: {len(results)} done, "
+              f"{sum(result.failed for result in results)} failed, {len(self.running)} running; "
+              f"waiting: {len(self.pure)} pure, {len(self.realtime)} in real time, "
+              f"{len(self.alone)} to run alone", flush=True)

@@ -10,6 +10,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+from verdicts import verdict  # noqa: F401 (cases take it from here)
+
 BIN = Path("build/bin").resolve()
 LIB = ctypes.CDLL(str(Path("build/lib/libspanclock.so").resolve()))
 
@@ -58,8 +60,3 @@ class Clock:
 
     def wait_past(self, ns):
         assert LIB.spanclock_wait_past(self.handle, ctypes.c_int64(ns), ctypes.c_int64(-1)) == 0
-
-
-def verdict(broken, figure):
-    print(figure)
-    sys.exit(1 if broken else 0)

@@ -1,1 +1,0 @@
-spanclock_test(lanes spanclock_sim)
