@@ -40,6 +40,7 @@ from record import CLUSTER, COMMIT_WAIT, READ, SCOPES, Record
 from switch import Switch
 
 Episode = Callable[[Director], None]
+LATE = 75  # the exit status if nothing was wrong but widths, as docs/internals/ci.md has it
 SCOPE_CHECKS = checks.CHECKS + width_checks.CHECKS
 CLUSTER_CHECKS = steering_checks.CHECKS + output_checks.CHECKS
 SMALL = Plan({"a": 3, "b": 1, "c": 1}, 1, 1000, 8, 100, relay_lan=True, wan_ms=2,
@@ -130,8 +131,10 @@ def run(cluster: Cluster, seed: int, story: Iterable[Episode]) -> None:
         commands.result()
 
 
-def judge(record: Record) -> tuple[bool, str]:
+def judge(record: Record) -> tuple[int, str]:
+    """An exit status, and a report."""
     lines, failures = [], []
+    failed: set[checks.Check] = set()
     for scope, name in SCOPES.items():
         view, counts = record.in_scope(scope), []
         for check in SCOPE_CHECKS + (CLUSTER_CHECKS if scope == CLUSTER else []):
@@ -139,13 +142,15 @@ def judge(record: Record) -> tuple[bool, str]:
             broken = [finding for finding in findings if finding]
             counts.append(f"{check.__name__} {len(findings)}")
             if broken:
+                failed.add(check)
                 failures.append(f"  BROKEN {check.__name__} in the {name} scope, "
                                 f"{len(broken)} times, first: {broken[0]}")
         lines.append(f"  judged in the {name} scope: " + ", ".join(counts))
-    return not failures, "\n".join(lines + failures)
+    status = 1 if failed - {*width_checks.CHECKS} else LATE if failed else 0
+    return status, "\n".join(lines + failures)
 
 
-def audit(options: argparse.Namespace, seed: int) -> bool:
+def audit(options: argparse.Namespace, seed: int) -> int:
     small = options.mode == "small"
     plan = SMALL if small else draw_plan(seed)
     folder = Path(tempfile.mkdtemp(prefix=f"spanclock-audit-{seed}-", dir=options.keep)).resolve()
@@ -158,17 +163,17 @@ def audit(options: argparse.Namespace, seed: int) -> bool:
         cluster.close()
     utc.convert_past_reads(cluster)
     record = Record.load(folder)
-    passed, report = judge(record)
-    if passed and small:
+    status, report = judge(record)
+    if status == 0 and small:
         verdicts = list(forgeries.verdicts(record))
         missed = [name for name, caught in verdicts if not caught]
         report += f"\n  forged violations: {len(verdicts)}, missed: {missed}"
-        passed = not missed
-    print(f"seed {seed} {'passed' if passed else f'FAILED, see {folder}'}: {plan}\n{report}",
+        status = 1 if missed else 0
+    print(f"seed {seed} {f'FAILED, see {folder}' if status else 'passed'}: {plan}\n{report}",
           flush=True)
-    if passed and not options.keep:
+    if status == 0 and not options.keep:
         shutil.rmtree(folder)
-    return passed
+    return status
 
 
 def main() -> int:
@@ -191,9 +196,9 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     gc.set_threshold(10 ** 6)  # a record has millions of rows, and no cycles
     if options.mode == "check":
-        passed, report = judge(Record.load(options.keep))
+        status, report = judge(Record.load(options.keep))
         print(report)
-        return 0 if passed else 1
+        return status
     first = options.seed or (1 if options.mode == "small" else random.randrange(10 ** 6))
     seeds = range(first, first + options.seeds)
     if options.jobs == 1:
@@ -201,8 +206,8 @@ def main() -> int:
     else:
         with concurrent.futures.ProcessPoolExecutor(options.jobs) as pool:
             results = list(pool.map(audit, [options] * len(seeds), seeds))
-    print(f"{sum(results)} of {len(results)} seeds passed")
-    return 0 if all(results) else 1
+    print(f"{results.count(0)} of {len(results)} seeds passed")
+    return 1 if 1 in results else max(results)
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@
 #include "lab.h"
 #include "rig/network.h"
 #include "run/timer_wheel.h"
+#include "support/late.h"
 
 namespace sc::lab {
 namespace {
@@ -48,7 +49,7 @@ TEST_P(CrowdBy, KeepsSyncingThroughACrashAndALostAnchor) {
   EXPECT_GT(figure("/reads_checked"), 500 * 5 * 5);
   EXPECT_GT(figure("/requests_per_s/mean"), 500 * 2);
   for (const char* site : {"a", "b"})
-    EXPECT_LT(figure(fmt::format("/sites/{}/series/max_of_all/4", site)), 50) << site;
+    EXPECT_LT(figure(fmt::format("/sites/{}/series/max_of_all/4", site)), 50) << kLate << site;
 }
 
 // The round trip bears the floor out, so no node can tell that one direction is far quicker.

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "lab.h"
+#include "support/late.h"
 
 namespace sc::lab {
 namespace {
@@ -44,9 +45,9 @@ TEST_P(HostFaults, StopAHostFromSyncingUntilTheyEnd) {
   ASSERT_EQ(run(scenario, {"--hosts-per-process", GetParam()}), 0) << output();
   for (const auto& [name, action, keys] : faults) {
     EXPECT_GT(figure(fmt::format("/sites/{}/series/max_of_all/3", name)), 70) << name;
-    EXPECT_LT(figure(fmt::format("/sites/{}/series/max_of_all/5", name)), 50) << name;
+    EXPECT_LT(figure(fmt::format("/sites/{}/series/max_of_all/5", name)), 50) << kLate << name;
   }
-  EXPECT_LT(figure("/sites/spared/series/max_of_all/3"), 50);
+  EXPECT_LT(figure("/sites/spared/series/max_of_all/3"), 50) << kLate;
   EXPECT_EQ(figure("/processes"), GetParam() == std::string("1") ? 12 : 8);
 }
 
@@ -81,7 +82,7 @@ TEST_F(Lab, ASiteWithoutServersFeelsEachChangeOfItsLink) {
   EXPECT_GT(figure("/sites/b/series/median/0"), 20);
   EXPECT_GT(figure("/sites/b/series/median/2"), 40);
   EXPECT_GT(figure("/sites/b/series/max_of_all/6"), 105);
-  EXPECT_LT(figure("/sites/a/series/median/6"), 20);
+  EXPECT_LT(figure("/sites/a/series/median/6"), 20) << kLate;
   EXPECT_GT(figure("/costs/wan_host_packets_per_s"), 0);
 }
 
@@ -109,9 +110,10 @@ TEST_F(Lab, HostsStampAndWaitInEveryScopeThatTheyHave) {
       << output();
   const double cluster = figure("/half_width_ms/median");
   const double region = figure("/scopes/region/half_width_ms/median");
-  EXPECT_LT(figure("/scopes/site/half_width_ms/median"), region);
-  EXPECT_LT(region, cluster);
-  EXPECT_LT(figure("/scopes/site/commit_wait_ms/median"), figure("/commit_wait_ms/median"));
+  EXPECT_LT(figure("/scopes/site/half_width_ms/median"), region) << kLate;
+  EXPECT_LT(region, cluster) << kLate;
+  EXPECT_LT(figure("/scopes/site/commit_wait_ms/median"), figure("/commit_wait_ms/median"))
+      << kLate;
   EXPECT_GT(figure("/scopes/region/commit_wait_ms/median"), region);
   EXPECT_EQ(report["scopes"]["region"]["sites"].size(), 2);
   EXPECT_EQ(report["scopes"]["site"]["sites"].size(), 3);

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "lab.h"
+#include "support/late.h"
 
 namespace sc::lab {
 namespace {
@@ -38,7 +39,7 @@ TEST_F(Lab, PartialFaultsHoldUpTheirHostsUntilTheyEnd) {
   for (const auto& [name, keys] : faults) {
     const std::string series = fmt::format("/sites/{}/series/max_of_all/", name);
     EXPECT_EQ(figure(series + "3") > 70, name != "spared") << name << ": " << figure(series + "3");
-    EXPECT_LT(figure(series + "7"), 50) << name;
+    EXPECT_LT(figure(series + "7"), 50) << kLate << name;
   }
 }
 
@@ -49,7 +50,7 @@ TEST_F(Lab, HostsBesideAServerThatOnlyVotesTakeTheTimeFromAfar) {
     load.scopes = true
   )";
   ASSERT_EQ(run(sites), 0) << output();
-  EXPECT_LT(figure("/sites/voter/half_width_ms/median"), 30);
+  EXPECT_LT(figure("/sites/voter/half_width_ms/median"), 30) << kLate;
   ASSERT_EQ(run(sites + "settings.unmasked_sites = []"), 0) << output();
   EXPECT_GT(figure("/sites/voter/half_width_ms/median"), 30);
 }

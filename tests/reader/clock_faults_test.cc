@@ -9,6 +9,7 @@
 #include "fixture.h"
 #include "platform/clock/mapping.h"
 #include "platform/clock/software_clocks.h"
+#include "support/late.h"
 
 namespace sc::test {
 namespace {
@@ -58,7 +59,7 @@ TEST_F(ClockFaults, AStepForwardOfTheWallClockIsCoveredFromTheFirstRead) {
   };
   sync();
   clocks.jump(0, Hand::wall, -1h);
-  EXPECT_LT(clock.now().half_width(), 10ms);
+  EXPECT_LT(clock.now().half_width(), 10ms) << kLate;
 
   for (const bool dead : {false, true}) {
     sync();
@@ -82,7 +83,7 @@ TEST_F(ClockFaults, NoStepBackThatAReaderHasSeenHidesOneForward) {
   };
   host.page().publish_wall_steps(host.clock().wall_steps());
   const Slot slot = host.sync();
-  EXPECT_LT(after_step(-1s), 25ms);
+  EXPECT_LT(after_step(-1s), 25ms) << kLate;
   EXPECT_GT(after_step(100ms), 50ms);
   EXPECT_GT(after_step(-1s), 50ms);
   EXPECT_GT(after_step(100ms), 100ms);
@@ -91,7 +92,7 @@ TEST_F(ClockFaults, NoStepBackThatAReaderHasSeenHidesOneForward) {
   host.page().publish_wall_steps(host.clock().wall_steps());
   EXPECT_GT(clock.now().half_width(), 100ms);
   host.sync();
-  EXPECT_LT(clock.now().half_width(), 25ms);
+  EXPECT_LT(clock.now().half_width(), 25ms) << kLate;
 }
 
 // The step back may be the sum of a longer one and of a step forward after a freeze.
@@ -196,7 +197,7 @@ TEST_F(ClockFaults, AStepThatTheAgentHasCoveredIsNotCoveredAgain) {
     slot.estimate.span.latest += std::max(step, 0ns);
     host.publish(slot);
     host.page().publish_wall_steps(host.clock().wall_steps());
-    EXPECT_LT(clock.now().half_width(), slot.estimate.span.half_width() + 25ms);
+    EXPECT_LT(clock.now().half_width(), slot.estimate.span.half_width() + 25ms) << kLate;
   }
 }
 
@@ -217,7 +218,7 @@ TEST_F(ClockFaults, NorIsOneThatWasUndoneWhileTheHandleWasIdle) {
     clocks.jump(0, Hand::wall, -50ms);
     notice(-50ms);
   }
-  EXPECT_LT(clock.now().half_width(), slot.estimate.span.half_width() + 25ms);
+  EXPECT_LT(clock.now().half_width(), slot.estimate.span.half_width() + 25ms) << kLate;
 
   // A step that only the handle has seen stays covered, beside one that only the agent has.
   for (const Duration step : {100ms, -100ms}) {
@@ -261,7 +262,7 @@ TEST_F(ClockFaults, SoDoesOneOfTheMachinesWallClock) {
   for (int i = 0; i < 5; ++i) EXPECT_GT(clock.now().half_width(), 50ms);
   host.page().publish_wall_steps(host.clock().wall_steps());
   host.sync();
-  EXPECT_LT(clock.now().half_width(), 10ms);
+  EXPECT_LT(clock.now().half_width(), 10ms) << kLate;
 }
 
 TEST_F(ClockFaults, ASuspendOrARebootDropsTheSpan) {

@@ -8,6 +8,7 @@
 
 #include "fixture.h"
 #include "platform/clock/software_clocks.h"
+#include "support/late.h"
 
 namespace sc::test {
 namespace {
@@ -174,7 +175,8 @@ TEST_F(Ids, ComeWithTheSpanThatWasReadForThem) {
   const auto [id, span] = clock.next_id_span();
   EXPECT_LE(span.earliest.time_since_epoch(), true_time().time_since_epoch());
   EXPECT_GE(span.latest.time_since_epoch(), before);
-  EXPECT_LT(span.half_width(), 50ms) << "the id is raised above the last, and the span is not";
+  EXPECT_LT(span.half_width(), 50ms)
+      << kLate << "the id is raised above the last, and the span is not";
   EXPECT_GT(id, wide);
 
   spanclock_id unset{};

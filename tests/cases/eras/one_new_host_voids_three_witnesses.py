@@ -37,6 +37,7 @@ with World() as w:
     vouch(w.admin, stopped)
     narrow = until(lambda: half_width() < 5, 3)
     verdict(
-        not narrow or disorder(w.reads)[0],
+        disorder(w.reads)[0],
         f"the half-width of a host that kept its span is {half_width():.2f} ms",
+        late=not narrow,
     )

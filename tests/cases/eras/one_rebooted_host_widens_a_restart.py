@@ -27,6 +27,7 @@ with Net([3], hosts=4, remote=False, burst=0, drift=0.3, direct=True) as net:
     vouch(lambda *words: net.cli(*words, t=5), stopped)
     narrow = until(lambda: net.widths()["a"] < 5, 3)
     verdict(
-        not narrow or net.finish()["order"],
+        net.finish()["order"],
         f"after the restart, the hosts' half-width ends at {net.widths()['a']} ms",
+        late=not narrow,
     )

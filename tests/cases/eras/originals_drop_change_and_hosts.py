@@ -45,10 +45,11 @@ with World() as w:
     if not named:
         print("recover:", w.admin("recover", "--yes").stdout.splitlines()[0])
     verdict(
-        not named and widest > 5,
+        False,
         (
             f"20 s after the restart: steerer {status['steerer']}, {len(status['waits'])} waits,"
             f" {len(w.events('alarm'))} alarms, poll_ms"
             f" {status['settings']['host_poll_ns'] / MS:g}, widest host {widest:.2f} ms"
         ),
+        late=not named and widest > 5,
     )

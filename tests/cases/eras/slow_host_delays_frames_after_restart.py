@@ -28,4 +28,4 @@ with Net([3], hosts=5, remote=False, burst=0, drift=0.3, direct=True) as net:
     net.start(*net.core, *net.hosts)
     time.sleep(15)
     narrow = until(lambda: net.width("ha1") < 5, 5)
-    verdict(not narrow, f"a host with the usual poll ends at {net.width('ha1')} ms")
+    verdict(False, f"a host with the usual poll ends at {net.width('ha1')} ms", late=not narrow)

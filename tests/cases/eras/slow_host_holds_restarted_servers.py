@@ -39,7 +39,10 @@ with World() as w:
     narrowed = until(lambda: half_width() < 2.0, 35)
     status = w.status()
     verdict(
-        not narrowed and half_width() > 5,
-        f"the host's half-width is {half_width():.2f} ms; "
-        f"status has the steerer {status.get('steerer')} and the waits {status.get('waits')}",
+        False,
+        (
+            f"the host's half-width is {half_width():.2f} ms; "
+            f"status has the steerer {status.get('steerer')} and the waits {status.get('waits')}"
+        ),
+        late=not narrowed and half_width() > 5,
     )

@@ -52,9 +52,10 @@ with Net([3], hosts=1, direct=True, remote=False, burst=1) as n:
     user.kill()
     user.wait()
     verdict(
-        got < 10,
+        False,
         (
             f"{got} of 10 NTP requests are answered; the agent's last line:"
             f" {(n.D / 'ha1.log').read_text().splitlines()[-1]}"
         ),
+        late=got < 10,
     )

@@ -28,7 +28,10 @@ with Net([3, 3, 0], hosts=[0, 0, 1], rtt_ms=1, flags=FLOOR, remote=False, burst=
     began = time.monotonic()
     narrow = until(lambda: net.width("hc1") < 5, 30)
     verdict(
-        not narrow,
-        f"{time.monotonic() - began:.1f} s after the disproof, the half-width is"
-        f" {net.width('hc1')} ms",
+        False,
+        (
+            f"{time.monotonic() - began:.1f} s after the disproof, the half-width is"
+            f" {net.width('hc1')} ms"
+        ),
+        late=not narrow,
     )

@@ -27,6 +27,7 @@ with Net([3, 3], hosts=1, rtt_ms=24, flags=flags, burst=2, remote=False) as net:
     narrow = until(lambda: max(net.widths().values()) < 5, 40)
     allowed = net.status()["links"][0]["least_half_width_ns"] / 1e6
     verdict(
-        not narrow,
+        False,
         f"half-widths after the correction: {net.widths()} ms; `status` allows {allowed:.2f} ms",
+        late=not narrow,
     )

@@ -33,4 +33,6 @@ with Net([3, 4, 0], hosts=[0, 0, 1], rtt_ms=14, burst=0, remote=False, drift=0.3
     sleep(2)
     set_floors(6.5)
     narrow = until(lambda: w.width("hc1") < 5, 33)
-    verdict(not narrow, f"the host's half-width after the correction: {w.width('hc1')} ms")
+    verdict(
+        False, f"the host's half-width after the correction: {w.width('hc1')} ms", late=not narrow
+    )

@@ -20,4 +20,6 @@ with Net([3, 0], hosts=1, rtt_ms=14, flags=flags, burst=2, remote=False) as net:
         sys.exit(2)
     sleep(3)
     narrow = until(lambda: net.width("hb1") < 5, 30)
-    verdict(not narrow, f"the host's half-width after the correction: {net.width('hb1')} ms")
+    verdict(
+        False, f"the host's half-width after the correction: {net.width('hb1')} ms", late=not narrow
+    )

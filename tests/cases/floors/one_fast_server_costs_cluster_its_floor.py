@@ -35,4 +35,8 @@ with Net([3, 4], hosts=1, rtt_ms=40, flags=FLOOR, remote=False, burst=0, drift=0
     net.kill(liar)
     time.sleep(18)
     narrow = until(lambda: max(net.widths().values()) < 5, 15)
-    verdict(not narrow, f"long after the fault, the hosts' half-widths are {net.widths()} ms")
+    verdict(
+        False,
+        f"long after the fault, the hosts' half-widths are {net.widths()} ms",
+        late=not narrow,
+    )

@@ -31,4 +31,4 @@ with net.Net([3, 0], hosts=[0, 1], rtt_ms=40, flags=FLOOR, remote=False, burst=0
         began = time.monotonic()
         net.until(lambda: w.width("hb1") < 5, 20)
         took.append(round(time.monotonic() - began, 1))
-    net.verdict(took[-1] > 10, f"after each freeze the host was at 20 ms for {took} s")
+    net.verdict(False, f"after each freeze the host was at 20 ms for {took} s", late=took[-1] > 10)

@@ -19,4 +19,4 @@ with Net([3, 3, 0], hosts=[2, 1, 1], rtt_ms=6, burst=1, remote=False) as w:
         until(lambda: w.now("hc1"), 10)
         took.append(round(time.monotonic() - began, 2))
         sleep(3)
-    verdict(max(took) > 3.1, f"seconds until the host's first read: {took}")
+    verdict(False, f"seconds until the host's first read: {took}", late=max(took) > 3.1)

@@ -21,6 +21,7 @@ with Net([3], hosts=3, remote=False, burst=0, drift=0.3) as w:
     sleep(20)
     after = {h: w.width(h) for h in w.hosts}
     verdict(
-        max(after["ha1"], after["ha2"]) > 5,
+        False,
         f"half-widths in ms at the reboot: {before}; 20 s after the servers were back: {after}",
+        late=max(after["ha1"], after["ha2"]) > 5,
     )

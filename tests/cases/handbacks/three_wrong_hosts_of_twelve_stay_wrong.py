@@ -31,7 +31,11 @@ with Net([3, 3], hosts=[3, 12], rtt_ms=100, remote=False, burst=0, drift=0.3) as
     time.sleep(15)
     widest = max(net.width(host, "site") for host in sound)
     verdict(
-        max(gaps) > 0 or widest >= 5,
-        f"after 10 s, reads in the site's scope are {max(gaps):.1f} ms out of order, with windows"
-        f" {windows}; after 25 s, sound hosts are up to {widest} ms wide there",
+        max(gaps) > 0,
+        (
+            f"after 10 s, reads in the site's scope are"
+            f" {max(gaps):.1f} ms out of order, with windows"
+            f" {windows}; after 25 s, sound hosts are up to {widest} ms wide there"
+        ),
+        late=widest >= 5,
     )

@@ -24,4 +24,6 @@ with net.Net([3], hosts=113, remote=False, burst=0, drift=0.3, direct=True) as w
     net.until(lambda: w.now(stepped[0]) and not w.status().get("waits"), 30)
     took = time.monotonic() - began
     waits = [wait["why"] for wait in w.status().get("waits", [])]
-    net.verdict(took > 8, f"after {took:.0f} s the cluster waits for {waits or 'nothing'}")
+    net.verdict(
+        False, f"after {took:.0f} s the cluster waits for {waits or 'nothing'}", late=took > 8
+    )

@@ -37,9 +37,10 @@ with Net([2, 2, 2], hosts=[2, 0, 0], rtt_ms=4, refuse_ms=12, burst=1, remote=Fal
         print(f"{mark:2} s: the agent has {w.width('ha1')} ms, a remote read {reads[-1]}")
     bad = [x for x in reads[-200:] if isinstance(x, str) or x > 5]
     verdict(
-        len(bad) > 100,
+        False,
         (
             f"{len(bad)} of the last 200 remote reads were past 5 ms or failed;"
             f" {sum(isinstance(x, str) for x in bad)} failed"
         ),
+        late=len(bad) > 100,
     )

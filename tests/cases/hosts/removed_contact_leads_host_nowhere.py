@@ -31,4 +31,4 @@ with Net(
     sleep(25)
     print(w.why("ha1"))
     widths = {h: w.width(h) for h in w.hosts}
-    verdict(widths["ha1"] > 5, f"half-widths 25 s after the cut healed: {widths}")
+    verdict(False, f"half-widths 25 s after the cut healed: {widths}", late=widths["ha1"] > 5)

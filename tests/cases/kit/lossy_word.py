@@ -52,4 +52,4 @@ def play(per_mille: int, outages: int, limit_ms: float) -> None:
             if max(after.values()) >= limit_ms:
                 break
         widest = max(after.values())
-        verdict(widest >= limit_ms, f"the widest is left at {widest} ms")
+        verdict(False, f"the widest is left at {widest} ms", late=widest >= limit_ms)

@@ -49,4 +49,4 @@ def judge_a_host_that_meets_strays(takeovers: int, changes: int) -> None:
             others = max(r[3] - r[2] for r in reads if r[4] != "h1" and r[0] > reads[-1][0] - 10**9)
             until(lambda: others < 4 * MS, 0.1, f"all were wide: {others / 2e6} ms, then {widths}")
         said = f"20 s after h1 reaches the strays, the half-widths are {widths} ms"
-        verdict(widths["h1"] > 2, said)
+        verdict(False, said, late=widths["h1"] > 2)

@@ -45,6 +45,7 @@ def play(w: Net, site: str) -> None:
     if pending == ("control" in sys.argv):
         until(lambda: False, 0, "the stall missed the change: " + w.said)
     verdict(
-        max(during.values()) > 5 or remote.returncode,
+        remote.returncode,
         f"half-widths in ms: {before}, then {during}; a remote read exits {remote.returncode}",
+        late=max(during.values()) > 5,
     )

@@ -17,9 +17,10 @@ with Net([3], hosts=3, remote=False, burst=0, drift=0.3) as w:
     width = max(w.widths().values())
     refused = (w.D / f"{steerer}.log").read_text().count("the check refused a frame")
     verdict(
-        width >= 5,
+        False,
         (
             f"30 s after {steerer}'s jump, hosts are {width} ms wide; {st.get('steerer')} steers,"
             f" `status` names {len(st.get('waits', []))} waits, and {refused} frames were refused"
         ),
+        late=width >= 5,
     )

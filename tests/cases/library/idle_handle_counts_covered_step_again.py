@@ -24,4 +24,8 @@ with Net([3], hosts=1, remote=False, burst=0, drift=0.3) as w:
     old = w.width("ha1")
     w.handles.clear()
     new = w.width("ha1")
-    verdict(old > new + 10, f"the handle has {old} ms (inf is refused), and a new one {new} ms")
+    verdict(
+        False,
+        f"the handle has {old} ms (inf is refused), and a new one {new} ms",
+        late=old > new + 10,
+    )

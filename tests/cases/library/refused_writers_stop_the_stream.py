@@ -82,7 +82,10 @@ with World() as w:
         sys.exit(2)
     longest = max(streamed.get(number, end) - at for number, at in acked.items())
 verdict(
-    longest > 3,
-    f"of {len(acked)} acknowledged events of the healthy writer, {len(streamed)} came out in"
-    f" {end - start:.1f} s; the longest was held {longest:.3f} s after its acknowledgement",
+    False,
+    (
+        f"of {len(acked)} acknowledged events of the healthy writer, {len(streamed)} came out in"
+        f" {end - start:.1f} s; the longest was held {longest:.3f} s after its acknowledgement"
+    ),
+    late=longest > 3,
 )

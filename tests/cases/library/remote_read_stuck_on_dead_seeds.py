@@ -55,11 +55,12 @@ with World() as w:
     after = reads(40)
     failed = sum(map(bool, after))
     verdict(
-        failed > 2,
+        False,
         (
             f"one thread's remote reads: {sum(map(bool, before[-50:]))} of 50 failed after the"
             f" seeds were replaced; {failed} of 40 failed (errors {sorted(set(after))}) after two"
             f" {'bursts in turn' if control else 'threads had read at once'}; the agent"
             f" {'reads' if w.now('h1') else 'does not read'}"
         ),
+        late=failed > 2,
     )

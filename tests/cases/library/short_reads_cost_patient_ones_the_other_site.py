@@ -37,4 +37,4 @@ with Net([3, 3], hosts=[1, 1], burst=0, remote=False) as w:
     [thread.start() for thread in threads]
     [thread.join() for thread in threads]
     failed = results.count(False)
-    verdict(failed, f"{failed} of {len(results)} reads with a timeout of 1 s failed")
+    verdict(False, f"{failed} of {len(results)} reads with a timeout of 1 s failed", late=failed)

@@ -29,7 +29,10 @@ with Net([3], hosts=1, remote=False, burst=0, drift=0.3) as w:
     after = w.width("ha1")
     w.handles.clear()
     verdict(
-        after > before + 10,
-        f"the half-width was {before} ms after the step forward, and then {after} ms (inf is"
-        f" refused); a new handle has {w.width('ha1')} ms",
+        False,
+        (
+            f"the half-width was {before} ms after the step forward, and then {after} ms (inf is"
+            f" refused); a new handle has {w.width('ha1')} ms"
+        ),
+        late=after > before + 10,
     )

@@ -41,6 +41,7 @@ with Net([3, 3], hosts=1, remote=False, burst=0, rtt_ms=30) as n:
     thread.join()
     late = errors.count(TIMEOUT)
     verdict(
-        2 * late > len(errors),
+        False,
         f"from 4 s after the cut, {late} of {len(errors)} reads timed out in three round trips",
+        late=2 * late > len(errors),
     )

@@ -34,4 +34,4 @@ with Net([3], hosts=1, direct=True, remote=False, burst=1) as net:
     net.procs["flood"] = subprocess.Popen([sys.executable, "-c", FLOOD, junk.hex()], stdout=out)
     until(overflows, 10, "the flood fills no queue")
     missed = sum(answering(net) < 3 for _ in range(15))
-    verdict(missed > 1, f"{missed} of 15 runs of `status` took a server for silent")
+    verdict(False, f"{missed} of 15 runs of `status` took a server for silent", late=missed > 1)

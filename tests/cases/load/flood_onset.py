@@ -132,9 +132,10 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
         print("could not set the scene: the storm was too weak")
         sys.exit(2)
     verdict(
-        over,
+        False,
         (
             f"storm {attempt}, of {ratio:.1f} times the capacity of {capacity:.0f} a second:"
             f" {over} of 400 hosts passed 5 ms, the widest {max(top.values())} ms{seen}"
         ),
+        late=over,
     )

@@ -95,11 +95,12 @@ with Net([3], hosts=20, burst=1, remote=False, direct=True, seed=os.getpid()) as
     r = w.finish()
     takeovers = len(w.events("elected")) - elections
     verdict(
-        over or takeovers or r["order"],
+        takeovers or r["order"],
         (
             f"{sent // SECONDS} requests a second, {sent / taken:.1f} times what was answered:"
             f" widest half-width {top} ms, {len(over)} of 20 hosts past 5 ms,"
             f" {takeovers} takeovers, {r['order']} reads out of order; {w.widths()['a']} ms 3 s"
             " after"
         ),
+        late=over,
     )

@@ -42,9 +42,10 @@ with World() as w:
         raw() - w.events("frame_committed")[-1]["raw_ns"]
     ) / 1e9
     verdict(
-        still > 3 or mend.returncode,
+        mend.returncode,
         (
             f"no frame for {still:.0f} s; the host is {width:.1f} ms wide; removing the server with"
             f" the bad disk exits {mend.returncode}"
         ),
+        late=still > 3,
     )

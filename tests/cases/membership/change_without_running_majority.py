@@ -28,10 +28,11 @@ with World() as w:
     status, frames = w.status(), w.events("frame_committed")
     silence = (raw() - frames[-1]["raw_ns"]) / 1e9
     verdict(
-        silence > 5,
+        False,
         (
             f"the command exits {done.returncode}; steerer {status['steerer']};"
             f" {status['answered']} of {len(status['members'])} members answer; the last frame was"
             f" {silence:.1f} s ago"
         ),
+        late=silence > 5,
     )

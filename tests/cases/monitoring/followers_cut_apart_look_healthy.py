@@ -27,7 +27,11 @@ with World(relayed=True) as w:
     span = w.now("h1")
     width = (span[1] - span[0]) / 2e6
     verdict(
-        width >= 5,
-        f"`status --check` exited 0 with no warning, and `wait-to-stop` {allowed}; 22 s into the "
-        f"restart the steerer is {w.status().get('steerer')}, and the host is {width:.2f} ms wide",
+        False,
+        (
+            f"`status --check` exited 0 with no warning, and `wait-to-stop` {allowed}; 22 s into"
+            f" the restart the steerer is {w.status().get('steerer')}, and the host is"
+            f" {width:.2f} ms wide"
+        ),
+        late=width >= 5,
     )

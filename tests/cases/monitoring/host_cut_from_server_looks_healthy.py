@@ -23,4 +23,8 @@ with World(relayed=True) as w:
     if not span:
         sys.exit(2)
     width = (span[1] - span[0]) / 2e6
-    verdict(width >= 5, f"`status --check` exited 0; 22 s later the host is {width:.2f} ms wide")
+    verdict(
+        False,
+        f"`status --check` exited 0; 22 s later the host is {width:.2f} ms wide",
+        late=width >= 5,
+    )

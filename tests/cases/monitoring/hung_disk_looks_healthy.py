@@ -51,12 +51,13 @@ with World() as w:
         span = w.now("h1")
         width = (span[1] - span[0]) / 2e6
         verdict(
-            width >= 5,
+            False,
             (
                 f"status --check exited 0, with warnings {status['warnings']} and waits"
                 f" {status['waits']}; 22 s into the restart of s2, the host's half-width is"
                 f" {width:.2f} ms"
             ),
+            late=width >= 5,
         )
     finally:
         hold.kill()

@@ -57,7 +57,11 @@ with World() as w:
         sys.exit(2)
     longest = max((len([*run]) for live, run in itertools.groupby(probes) if not live), default=0)
     verdict(
-        longest >= 3 or probes.count(False) >= 10,
-        f"{probes.count(False)} of {len(probes)} health checks failed, up to {longest} in a row,"
-        f" beside {rate:.0f} requests a second for {PAGE}",
+        False,
+        (
+            f"{probes.count(False)} of {len(probes)} health checks"
+            f" failed, up to {longest} in a row,"
+            f" beside {rate:.0f} requests a second for {PAGE}"
+        ),
+        late=longest >= 3 or probes.count(False) >= 10,
     )

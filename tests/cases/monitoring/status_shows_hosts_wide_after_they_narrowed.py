@@ -29,9 +29,10 @@ with cluster() as world:
     hosts = json.loads(done.stdout)["hosts"]
     shown = next(site for site in hosts["sites"] if site["name"] == "east")["half_width"]["p50_ns"]
     verdict(
-        shown > 5 * MS,
+        False,
         (
             f"the host has {true_width() / MS:.2f} ms; `status` shows a median of"
             f" {shown / MS:.2f} ms, {hosts['in_trouble']} in trouble, and exits {done.returncode}"
         ),
+        late=shown > 5 * MS,
     )

@@ -49,7 +49,10 @@ if len(took) < 10 * TRIES:
     sys.exit(2)
 took.sort()
 verdict(
-    failed > TRIES // 10,
-    f"{failed} of {TRIES} attaches failed; the median was {took[len(took) // 2] * 1e3:.1f} ms,"
-    f" and the longest query took {took[-1] * 1e3:.0f} ms",
+    False,
+    (
+        f"{failed} of {TRIES} attaches failed; the median was {took[len(took) // 2] * 1e3:.1f} ms,"
+        f" and the longest query took {took[-1] * 1e3:.0f} ms"
+    ),
+    late=failed > TRIES // 10,
 )

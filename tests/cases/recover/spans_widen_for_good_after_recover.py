@@ -25,5 +25,7 @@ with net.Net([2, 2, 5], hosts=[3, 0, 0], remote=False, burst=0, drift=0.3) as w:
     time.sleep(45)
     last = w.widths()["a"]
     net.verdict(
-        last > first, f"hosts were at {first} ms after the recovery, and {last} ms 45 s later"
+        False,
+        f"hosts were at {first} ms after the recovery, and {last} ms 45 s later",
+        late=last > first,
     )

@@ -29,4 +29,8 @@ with Net([3, 0], hosts=[2, 0], spares=NEW, rtt_ms=rtt_ms, remote=False, burst=0,
     while len(seen) < (30 if whole else 8) and (whole or seen[-1] < 6):
         time.sleep(4)
         seen.append(narrowest())
-    verdict(max(seen) >= 5, f"every 5 s, the old site's narrowest read in its scope had {seen} ms")
+    verdict(
+        False,
+        f"every 5 s, the old site's narrowest read in its scope had {seen} ms",
+        late=max(seen) >= 5,
+    )

@@ -22,4 +22,4 @@ with Net([3, 2], hosts=[0, 1], rtt_ms=10, remote=False, burst=0, drift=0) as net
     for _ in range(10):
         time.sleep(3)
         seen.append(net.width("hb1", "site"))
-    verdict(max(seen) >= 5, f"every 3 s, site b's own scope had {seen} ms")
+    verdict(False, f"every 3 s, site b's own scope had {seen} ms", late=max(seen) >= 5)

@@ -143,9 +143,9 @@ with World(relayed=True) as world, installed(world) as postgres:
     until(lambda: status_of("/metrics"), 10, "no metrics")
     works["reads"] = bool(until(lambda: narrow("h") and narrow("new"), 5))
     if not works["reads"]:
-        if disorder(world.reads)[0] == 0:
+        if not (wrong := disorder(world.reads)[0]):
             stalls.check_scene(began)
-        verdict(True, "the site's scope is wide or refused")
+        verdict(wrong, "the site's scope is wide or refused", late=True)
     db.execute("INSERT INTO entries VALUES (1)")
     works["PostgreSQL"] = snapshot(db, present(db)) == [1]
     works |= library() | commands()
@@ -158,4 +158,4 @@ answers = {"order", "doubtful windows", "PostgreSQL", *refusals}
 if failed and answers.isdisjoint(failed):  # the others need only spans under 4 ms
     print("Failed:", failed)
     stalls.check_scene(began, ended)
-verdict(bool(failed), f"of {len(works)} things, these failed: {failed}")
+verdict(answers & {*failed}, f"of {len(works)} things, these failed: {failed}", late=failed)

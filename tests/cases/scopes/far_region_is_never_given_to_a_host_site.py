@@ -20,4 +20,8 @@ with Net([2, 3, 0], hosts=[0, 0, 4], burst=1, remote=False, flags=flags) as w:
     sleep(20)
     region = [w.width(h, "r1") for h in w.hosts]
     print(w.why(w.hosts[0], "r1").splitlines()[0])
-    verdict(max(region) > 25, f"20 s after their start: cluster {w.widths()['c']} ms; r1 {region}")
+    verdict(
+        False,
+        f"20 s after their start: cluster {w.widths()['c']} ms; r1 {region}",
+        late=max(region) > 25,
+    )

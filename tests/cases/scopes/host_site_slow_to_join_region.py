@@ -41,5 +41,7 @@ with Net(
         sleep(0.05)
     late = sorted(x for h in w.hosts if (x := back.get(h, 60)) > 3.5)
     verdict(
-        late, f"{len(late)} of 30 hosts refused reads in their new region for over 3.5 s: {late}"
+        False,
+        f"{len(late)} of 30 hosts refused reads in their new region for over 3.5 s: {late}",
+        late=late,
     )

@@ -26,7 +26,11 @@ with Net([3], hosts=3, flags=["--feature-level", level], burst=1, remote=False) 
         min((sleep(0.05), w.widths(k)["a"])[1] for _ in range(10)) for k in ("site", "cluster")
     )
     verdict(
-        site > 5,
-        f"5 s after the pause, the site's scope has {site} ms ({before} before), and the cluster's"
-        f" {cluster}",
+        False,
+        (
+            f"5 s after the pause, the site's scope has {site} ms"
+            f" ({before} before), and the cluster's"
+            f" {cluster}"
+        ),
+        late=site > 5,
     )

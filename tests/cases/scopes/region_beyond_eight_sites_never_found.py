@@ -37,7 +37,11 @@ with Net(
     if late:
         print(w.why(late[0], "r2"))
     verdict(
-        late,
-        f"of 16 hosts, {early} refused reads in their new region after 4 s, and {len(late)} still"
-        f" do after 45 s more; the cluster's scope is at {w.widths()['h']} ms",
+        False,
+        (
+            f"of 16 hosts, {early} refused reads in their new region"
+            f" after 4 s, and {len(late)} still"
+            f" do after 45 s more; the cluster's scope is at {w.widths()['h']} ms"
+        ),
+        late=late,
     )

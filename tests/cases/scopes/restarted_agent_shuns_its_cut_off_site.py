@@ -28,4 +28,4 @@ with Net([3, 2, 2], hosts=[4, 0, 0], burst=1, remote=False, flags=["--feature-le
         widths = {h: w.width(h, "site") for h in w.hosts}
         print(f"{seconds} s later, in the site's scope: {widths}")
     wide = [h for h in restarted if widths[h] > 5]
-    verdict(wide, f"past 5 ms: {wide}")
+    verdict(False, f"past 5 ms: {wide}", late=wide)

@@ -24,9 +24,10 @@ with Net([2, 3], hosts=2, burst=1, remote=False, rtt_ms=2, seed=os.getpid()) as 
     seen = [(sleep(1), quick(), w.width("ha1", "site"))[1:] for _ in range(35)]
     (site, cluster), host = max(seen)
     verdict(
-        site >= 5,
+        False,
         (
             f"within 35 s the quick server a1 reached {site} ms in its site's scope, while it had"
             f" {cluster} ms in the cluster's; a host read {host} ms in the site's scope"
         ),
+        late=site >= 5,
     )

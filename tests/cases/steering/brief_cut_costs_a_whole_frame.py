@@ -30,8 +30,9 @@ with Net([3, 2], hosts=1, remote=False, burst=0) as net:
         time.sleep(0.1)
     wide = [age for age, *widths in seen if max(widths) >= 5]
     verdict(
-        wide,
+        False,
         f"the site's scope reached {max(one[1] for one in seen)} ms, and the cluster's"
         f" {max(one[2] for one in seen)}"
         + (f"; past 5 ms from {wide[0]:.0f} to {wide[-1]:.0f} s after the cut" if wide else ""),
+        late=wide,
     )

@@ -20,4 +20,4 @@ with Net([3], hosts=1, remote=False, burst=0, drift=0) as net:
     for _ in range(10):
         time.sleep(3)
         seen.append(net.width("ha1"))
-    verdict(max(seen) >= 5, f"every 3 s, the host had {seen} ms")
+    verdict(False, f"every 3 s, the host had {seen} ms", late=max(seen) >= 5)

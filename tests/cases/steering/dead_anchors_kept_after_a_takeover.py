@@ -21,4 +21,6 @@ with Net([7], hosts=1, remote=False, burst=0, flags=["--frame-ms=10000"]) as net
     for _ in range(20):
         time.sleep(1)
         seen.append(net.width("ha1"))
-    verdict(max(seen[3:]) >= 5, f"{anchors[:2]} died; half-widths, one a second: {seen}")
+    verdict(
+        False, f"{anchors[:2]} died; half-widths, one a second: {seen}", late=max(seen[3:]) >= 5
+    )

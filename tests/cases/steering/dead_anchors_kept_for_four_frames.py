@@ -29,4 +29,8 @@ with Net([5], hosts=1, direct=True, remote=False, burst=0) as net:
         for event in net.events("notice")
         if event["raw_ns"] > killed and "is now an anchor" in event["text"]
     ]
-    verdict(widest >= 5, f"anchors were replaced after {replaced} s; the host reached {widest} ms")
+    verdict(
+        False,
+        f"anchors were replaced after {replaced} s; the host reached {widest} ms",
+        late=widest >= 5,
+    )

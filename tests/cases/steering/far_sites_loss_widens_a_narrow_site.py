@@ -21,6 +21,6 @@ with Net([3, 2, 2], hosts=[1, 0, 0], remote=False, burst=0, drift=0) as net:
     if "control" not in sys.argv:
         net.cut(net.insite("c"))
     seen = [usual.measure() for _ in range(10)]
-    if wrong := max(seen) >= before + 0.8:
+    if late := max(seen) >= before + 0.8:
         usual.check_scene(last=len(seen), limit=before + 0.8)
-    verdict(wrong, f"site a had {before} ms, and then every 4 s {seen}")
+    verdict(False, f"site a had {before} ms, and then every 4 s {seen}", late=late)

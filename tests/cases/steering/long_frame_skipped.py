@@ -14,9 +14,10 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
     widths = [(sleep(0.1), n.width("ha1"))[1] for _ in range(650)]
     drops = [k / 10 for k in range(1, 650) if widths[k] < widths[k - 1] * 0.6]
     verdict(
-        max(widths) >= 5,
+        False,
         (
             f"frame_ms {period}: the widest half-width is {max(widths)} ms; it narrowed at"
             f" {drops[:6]} s"
         ),
+        late=max(widths) >= 5,
     )

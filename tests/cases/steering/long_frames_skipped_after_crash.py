@@ -21,7 +21,8 @@ with Net([3], hosts=3, direct=True, remote=False, burst=0) as w:
         sleep(0.1)
     wide = [age for age, width in seen if width >= 5]
     verdict(
-        wide,
+        False,
         f"the widest half-width is {max(width for _, width in seen)} ms"
         + (f"; it was past 5 ms from {wide[0]:.0f} s to {wide[-1]:.0f} s" if wide else ""),
+        late=wide,
     )

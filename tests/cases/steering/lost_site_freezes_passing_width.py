@@ -41,7 +41,10 @@ with Net([3, 3, 3], hosts=[1, 1, 0], rtt_ms=10, remote=False, burst=0, drift=0) 
     time.sleep(12)
     later = usual_width(net)
     verdict(
-        later >= 5,
-        f"hosts had {before} ms before the congestion, {during} in it, {soon} 3 s after it, and"
-        f" {later} 16 s after it",
+        False,
+        (
+            f"hosts had {before} ms before the congestion, {during} in it, {soon} 3 s after it, and"
+            f" {later} 16 s after it"
+        ),
+        late=later >= 5,
     )

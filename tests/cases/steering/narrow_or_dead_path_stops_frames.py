@@ -7,6 +7,7 @@ import sys
 import time
 
 from lan import agent_on, machine, server_on, watch
+from verdicts import verdict
 from sandbox import ready, sh
 
 
@@ -50,6 +51,8 @@ blamed_early = status_blames_size()
 drop_between_sites("ip length > 900")
 time.sleep(2.5)  # a server remembers an answer for 2 s
 blamed = status_blames_size()
-print(f"{max(widest)} ms, {refused} refused, {wrong} wrong; named: {blamed_early}, then {blamed}")
-well = max(widest) < 1 and not (refused or wrong or blamed_early)
-sys.exit(0 if well and blamed != ("control" in sys.argv) else 1)
+verdict(
+    refused or wrong or blamed_early or blamed == ("control" in sys.argv),
+    f"{max(widest)} ms, {refused} refused, {wrong} wrong; named: {blamed_early}, then {blamed}",
+    late=max(widest) >= 1,
+)

@@ -38,10 +38,11 @@ with Net([3, 3], hosts=2, rtt_ms=16, remote=False, burst=0, drift=0.05) as net:
         time.sleep(9)
         measured = raw()
         seen.append(narrowest())
-    if wrong := max(seen[-1]) >= 5:
+    if late := max(seen[-1]) >= 5:
         stalls.check_scene(measured)
     verdicts = {member["name"]: member.get("verdict") for member in net.status()["members"]}
     verdict(
-        wrong,
+        False,
         f"every 10 s, the site's narrowest read had (cluster, site) {seen} ms; {verdicts}",
+        late=late,
     )

@@ -23,4 +23,4 @@ with Net([3], hosts=3, remote=False, burst=0) as net:
     while len(seen) < 7 and max(seen, default=0) < 6:
         time.sleep(8)
         seen.append(min(net.width(host) for host in net.hosts))
-    verdict(seen[-1] >= 5, f"every 8 s, the narrowest host had {seen} ms")
+    verdict(False, f"every 8 s, the narrowest host had {seen} ms", late=seen[-1] >= 5)

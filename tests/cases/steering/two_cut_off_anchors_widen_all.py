@@ -22,4 +22,6 @@ with Net([3, 3, 3], hosts=[1, 1, 0], rtt_ms=10, remote=False, burst=0, drift=0) 
     for _ in range(4):
         time.sleep(8)
         seen.append(min(net.widths().values()))
-    verdict(seen[-1] >= 5, f"every 8 s, the narrowest host of sites a and b had {seen} ms")
+    verdict(
+        False, f"every 8 s, the narrowest host of sites a and b had {seen} ms", late=seen[-1] >= 5
+    )

@@ -25,4 +25,8 @@ with Net([3], hosts=1, remote=False, burst=0, direct=True) as w:
     w.handles.clear()
     until(lambda: w.now("ha1"), 1, "the agent missed a step")
     new = w.width("ha1")
-    verdict(idle > new + 1, f"the idle handle's half-width is {idle} ms, and a new one's {new}")
+    verdict(
+        False,
+        f"the idle handle's half-width is {idle} ms, and a new one's {new}",
+        late=idle > new + 1,
+    )

@@ -17,4 +17,6 @@ with Net([2], hosts=6, burst=1, remote=False) as w:
         w.jump(host, wall=100 * MS)
     sleep(25)
     widths = {host: w.width(host) for host in w.hosts}
-    verdict(max(widths.values()) > 5, f"half-widths in ms, 25 s after the step: {widths}")
+    verdict(
+        False, f"half-widths in ms, 25 s after the step: {widths}", late=max(widths.values()) > 5
+    )

@@ -44,10 +44,11 @@ with Net([3, 3], hosts=3, rtt_ms=16, remote=False, burst=0, drift=0.3, seed=os.g
     stalls.check_scene(measured)
     until(lambda: max(w.widths().values()) < 5, 70)
     verdict(
-        True,
+        False,
         (
             f"3 s after step {tries}, hosts were {after[0]} ms wide in the cluster's scope (from"
             f" {before[0]}) and {after[1]} ms in their site's (from {before[1]}); over 5 ms for"
             f" {time.monotonic() - stepped:.0f} s"
         ),
+        late=True,
     )

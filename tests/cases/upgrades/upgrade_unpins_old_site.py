@@ -36,7 +36,10 @@ with Net([3, 3], hosts=1, remote=False, burst=0) as net:
         widest = max(widest, net.width("hb1", "site"))
         time.sleep(0.1)
     verdict(
-        widest >= 5,
-        f"site b's scope reached {widest} ms; `status --check` exits"
-        f" {net.admin('status', '--check')}",
+        False,
+        (
+            f"site b's scope reached {widest} ms; `status --check` exits"
+            f" {net.admin('status', '--check')}"
+        ),
+        late=widest >= 5,
     )

@@ -8,6 +8,7 @@ import time
 import pulses
 import receivers
 import references
+from verdicts import verdict
 
 receiver = receivers.Receiver("GPSA", "delay 0.1")
 receivers.restart_chronyd(receiver.line)
@@ -21,5 +22,5 @@ for dropouts in range(4):
     receiver.works.set()
     time.sleep(8)
     widths.append(references.miss(pulses.clock) is not None and references.miss.half_width)
-print(f"the half-widths were {widths} ms")
-sys.exit(0 if all(widths) and widths[-1] < 1.5 * widths[0] else 1)
+said = f"the half-widths were {widths} ms"
+verdict(not all(widths), said, late=widths[-1] >= 1.5 * widths[0])

@@ -28,4 +28,6 @@ with Net([3], hosts=7, remote=False, burst=0, drift=0.3) as w:
     print("windows:", [w.doubts(host) for host in w.hosts])
     print(f"ha1's upper edge is {(sound[1] - other[1]) / MS:.0f} ms below ha7's")
     widths = [w.width(host) for host in w.hosts]
-    verdict(max(widths) > 20, f"after freeze {attempt}, the half-widths stay at {widths}")
+    verdict(
+        False, f"after freeze {attempt}, the half-widths stay at {widths}", late=max(widths) > 20
+    )

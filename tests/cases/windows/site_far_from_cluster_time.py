@@ -56,4 +56,8 @@ with Net([3, 4], hosts=[2, 0], flags=["--feature-level", "4"], burst=1, remote=F
     lists = [cli("doubtful", "--host", h, "--page", net.M / f"{h}.page").stdout for h in net.hosts]
     (net.D / "lists").write_text("".join(lists))
     answers = order("early", "late"), order("late", "wrong")
-verdict(answers != (BEFORE, UNPROVED), f"a true order and a false one give exit codes {answers}")
+verdict(
+    answers not in ((BEFORE, UNPROVED), (UNPROVED, UNPROVED)),
+    f"a true order and a false one give exit codes {answers}",
+    late=answers[0] == UNPROVED,  # the list did not yet reach past the stamps
+)
