@@ -441,6 +441,37 @@ TEST_F(ClockFaults, AnUnreadableVmClockIsNamedAndWatchedOnceItIsReadable) {
   EXPECT_EQ(code, 0);
 }
 
+TEST_F(ClockFaults, OnlyAHandleThatNeverHadTheVmClockReadsWithoutIt) {
+  const int code = with_own_tmpfs("/dev", [&] {
+    std::array<uint64_t, 512> words{0x4b4c4356 | uint64_t{4096} << 32, 1, 5};
+    std::ofstream mock("/dev/vmclock0");
+    const auto write = [&] {
+      mock.seekp(0).write(reinterpret_cast<const char*>(words.data()), sizeof words).flush();
+    };
+    write();
+    chmod("/dev/vmclock0", 0444);
+    Host host(page);
+    host.sync();
+    const spanclk::Clock watching(page);
+    EXPECT_FALSE(unused_vmclock(host.clock().options()));
+
+    unlink("/dev/vmclock0");
+    EXPECT_THAT(unused_vmclock(host.clock().options()),
+                testing::Optional(testing::HasSubstr("pass the device in")));
+    const spanclk::Clock lacking(page);
+    ++words[2];
+    write();
+    EXPECT_EQ(settled_read(watching), SPANCLOCK_ERR_CLOCK_BREAK);
+    EXPECT_EQ(settled_read(lacking), SPANCLOCK_OK);
+    host.sync();
+    EXPECT_EQ(settled_read(watching), SPANCLOCK_OK);
+    EXPECT_EQ(settled_read(lacking), SPANCLOCK_OK);
+    return 0;
+  });
+  if (code == kNotPermitted) GTEST_SKIP() << "this user may not make a mount namespace";
+  EXPECT_EQ(code, 0);
+}
+
 // Where the clock source is the TSC, most reads work the counter out for themselves. A scale that
 // is 20 ppm off makes the baseline's idea of it err by up to the tolerance, and they must not
 // follow.

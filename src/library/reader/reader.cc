@@ -54,6 +54,16 @@ uint64_t mark_of_checks(int64_t steps, OscillatorId oscillator, ClockMemory::Ver
 
 }  // namespace
 
+RawReading Reader::Attachment::read_clocks(const SlotCopy& copy) const {
+  const Markers& slots = copy.record.slot.baseline.reading.markers;
+  RawReading now = source.read();
+  // The boot id is there to expose a page from another boot, and one in memory is from this.
+  if (source.machine().boot_hidden && page.in_memory() && !source.is_software())
+    now.markers.boot = slots.boot;
+  now.markers.vm = now.markers.vm == vm_marker_for(copy) ? slots.vm : ~slots.vm;
+  return now;
+}
+
 Reader::~Reader() {
   for (Attachment* next = attachment_.load(); next != nullptr;)
     delete std::exchange(next, next->replaced);
@@ -70,16 +80,26 @@ int Reader::attach() try {
   // This touches the rest of the file, for which a full folder may have no room.
   std::ignore = page->scopes();
   if (page->detached()) return SPANCLOCK_ERR_BAD_PAGE;
-  auto source = ClockSource::open(notes->clock);
+  const uint64_t late_word = page->late_vmclock();
+  const bool late = late_word != 0;
+  ClockOptions clocks = agents_clocks(notes->clock, late_word);
+  // A handle that has watched the device never goes on without it.
+  const bool lacks = (current == nullptr || current->source.options().vmclock != clocks.vmclock) &&
+                     lacks_vmclock(clocks);
+  if (lacks) clocks.vmclock = kNoVmClock;
+  auto source = ClockSource::open(clocks);
   if (!source) return SPANCLOCK_ERR_NO_CLOCK;
 
   const uint64_t key = clock_key_of(notes->clock);
   if (current != nullptr && current->page.id() == page->id() && !current->page.detached() &&
-      current->clock_key == key && current->source.same_as(*source))
+      current->clock_key == key && current->late_vmclock == late &&
+      current->source.same_as(*source))
     return SPANCLOCK_OK;
   const Twin<SlotRecord>* slot = &page->slot(scope());
-  auto fresh =
-      std::make_unique<Attachment>(std::move(*page), slot, 0, 0, std::move(*source), key, current);
+  auto fresh = std::make_unique<Attachment>(std::move(*page), slot, 0, 0, std::move(*source), key);
+  fresh->late_vmclock = late;
+  fresh->lacks_vmclock = lacks;
+  fresh->replaced = current;
   // If this fails, another thread has just done the same.
   if (attachment_.compare_exchange_strong(current, fresh.get(), std::memory_order_acq_rel))
     std::ignore = fresh.release();
@@ -94,12 +114,11 @@ int Reader::load(Loaded& out, bool attached) {
     int error = SPANCLOCK_ERR_NOT_SYNCED;
     if (attachment != nullptr) {
       const PageView::Loaded loaded = attachment->page.load(scope());
-      const SlotRecord& record = loaded.record;
       if (loaded.generation == 0 && !attachment->page.detached()) {
         if (attached || !may_look_again()) return error;
       } else if (!loaded.intact) {
         error = SPANCLOCK_ERR_BAD_PAGE;
-      } else if (record.clock_key == attachment->clock_key) {
+      } else if (attachment->has_clocks_of(loaded)) {
         out = {loaded, attachment};
         return SPANCLOCK_OK;
       }
@@ -113,7 +132,7 @@ int Reader::load_newest(Loaded& out) {
   admit_bus_errors();
   for (int moves = 0;; ++moves) {
     if (const int error = load(out); error != SPANCLOCK_OK) return error;
-    if (moves == kMostMoves || !follow_page(out, out.attachment->source.read()))
+    if (moves == kMostMoves || !follow_page(out, out.attachment->read_clocks(out)))
       return SPANCLOCK_OK;
   }
 }
@@ -166,7 +185,7 @@ bool Reader::confirm(const Attachment& attachment, const SlotCopy& copy, LocalTi
                      Duration coarse_wall) const {
   const SlotRecord& record = copy.record;
   const Slot& slot = record.slot;
-  return intact(copy) && slot.era.id != 0 && record.clock_key == attachment.clock_key &&
+  return intact(copy) && slot.era.id != 0 && attachment.has_clocks_of(copy) &&
          record.scope_key == choice_.key() && !memory_.went_back(slot) &&
          (counter - slot.estimate.as_of <= kIdle || !look_is_due(coarse_wall)) &&
          mark_of_checks(steps_mark(coarse_wall), slot.baseline.oscillator, memory_.version()) ==
@@ -176,7 +195,7 @@ bool Reader::confirm(const Attachment& attachment, const SlotCopy& copy, LocalTi
 std::optional<SlotSpans> Reader::spans_at(LocalTime counter, const Attachment& attachment,
                                           const SlotCopy& copy) {
   const Slot& slot = copy.record.slot;
-  if (slot.baseline.reading.markers.vm != attachment.source.vm_marker()) return std::nullopt;
+  if (attachment.vm_marker_for(copy) != attachment.source.vm_marker()) return std::nullopt;
   const Duration elapsed = counter - slot.estimate.as_of;
   if (elapsed <= 0ns || elapsed > kLongestElapsed) return std::nullopt;
   return SlotSpans(slot.estimate.span, slot.per_tick, copy.more.held, elapsed, elapsed,
@@ -205,7 +224,7 @@ void Reader::draw_lines(EdgeLines& lines, const Attachment& attachment, const Sl
 
   if (!attachment.page.counter_is_cycles()) return;
   const Slot& slot = copy.record.slot;
-  const EdgeLines::Terms terms{edition, slot.baseline.reading.markers.vm, limit_.load()};
+  const EdgeLines::Terms terms{edition, attachment.vm_marker_for(copy), limit_.load()};
   const uint64_t version = lines.version();
   Span drawn;
   // Drawing again what another thread has drawn would send all readers here once more.
@@ -283,15 +302,10 @@ std::optional<Reader::Checked> Reader::read_record(ClockMemory::Version memory,
                                                    const Attachment& attachment,
                                                    const PageView::Loaded& loaded,
                                                    const Slot& own) {
-  const SlotRecord& record = loaded.record;
-  const ClockSource& source = attachment.source;
-  const Slot& slot = record.slot;
-  RawReading now = source.read();
-  // The boot id is there to expose a page from another boot, and one in memory is from this.
-  if (source.machine().boot_hidden && attachment.page.in_memory() && !source.is_software())
-    now.markers.boot = slot.baseline.reading.markers.boot;
+  const Slot& slot = loaded.record.slot;
+  const RawReading now = attachment.read_clocks(loaded);
   const auto findings = memory_.observe(memory, own, now, loaded.wall_steps, loaded.summit,
-                                        loaded.steps_watched, source);
+                                        loaded.steps_watched, attachment.source);
   if (!findings) return std::nullopt;
   const auto [broken, lost, settled] = *findings;
   if (broken) return Checked{{Refusal::clock_break, {}}, now};
@@ -425,7 +439,7 @@ std::optional<int> Reader::read_others(PerScope<spanclock_reading>& out) {
     const PageView::Loaded loaded =
         scopes->id(kind) != 0 ? attachment.page.load(kind) : PageView::Loaded{};
     const SlotRecord& record = loaded.record;
-    if (record.scope_key != scopes->key(kind) || record.clock_key != attachment.clock_key ||
+    if (record.scope_key != scopes->key(kind) || !attachment.has_clocks_of(loaded) ||
         record.slot.era.id == 0 || !loaded.intact) {
       draw(kind, own, 0);
       continue;

@@ -81,6 +81,8 @@ class Reader {
     std::atomic<uint64_t> confirmed = 0;
     ClockSource source;
     uint64_t clock_key = 0;
+    bool late_vmclock = false;   // the page had one
+    bool lacks_vmclock = false;  // the agent's, which `source` then leaves out
     Attachment* replaced = nullptr;
     // Drawn only where the counter is the cycle counter, scaled, so that reading one is reading
     // both.
@@ -88,6 +90,16 @@ class Reader {
     // The same for the other scopes. Their edition is that of `lines` plus the page's
     // `sum_of_generations`.
     PerScope<EdgeLines> other_lines;
+
+    bool has_clocks_of(const SlotCopy& copy) const {
+      return copy.record.clock_key == clock_key && (copy.late_vmclock != 0) == late_vmclock;
+    }
+    // What `source` gives, if it has seen no disruption since the slot was made.
+    uint64_t vm_marker_for(const SlotCopy& copy) const {
+      return lacks_vmclock ? 0 : copy.vm_marker();
+    }
+    // With markers that can be compared with the slot's.
+    RawReading read_clocks(const SlotCopy& copy) const;
   };
 
   // An intact slot of the handle's scope, and an attachment with the clocks that it was made on.

@@ -1,5 +1,6 @@
 #include "platform/clock/source.h"
 
+#include <cerrno>
 #include <filesystem>
 
 #include "platform/clock/mapping.h"
@@ -8,9 +9,6 @@
 namespace sc {
 namespace {
 
-constexpr const char* kVmClockDevice = "/dev/vmclock0";
-constexpr const char* kNoVmClock = "none";
-
 // From Linux's include/uapi/linux/vmclock-abi.h.
 constexpr uint32_t kVmClockMagic = 0x4b4c4356;
 constexpr size_t kSizeAt = 4;
@@ -18,7 +16,7 @@ constexpr size_t kVersionAt = 8;
 constexpr size_t kDisruptionMarkerAt = 16;
 constexpr size_t kGenerationCounterAt = 104;
 
-// Every reader must be able to open what the agent names.
+// Libraries before 0.7.0 must be able to open what the agent names.
 bool everyone_may_read(const char* path) {
   struct stat status{};
   return stat(path, &status) == 0 && (status.st_mode & S_IROTH) != 0;
@@ -35,7 +33,19 @@ ClockOptions settled(ClockOptions options) {
 
 }  // namespace
 
+// Other errors, such as a lack of descriptors, say nothing of the device.
+bool lacks_vmclock(const ClockOptions& in_use) {
+  if (in_use.vmclock != kVmClockDevice) return false;
+  const auto file = Mapping::read_only(kVmClockDevice);
+  return !file && (file.error() == ENOENT || file.error() == EACCES || file.error() == EPERM);
+}
+
 std::optional<std::string> unused_vmclock(const ClockOptions& in_use) {
+  if (lacks_vmclock(in_use))
+    return fmt::format(
+        "the agent watches the VMClock {}, but this process can't open it, so reads here notice a "
+        "migration or a restore only once the agent has; pass the device in",
+        kVmClockDevice);
   if (in_use != ClockOptions{"", kNoVmClock} || !FileId::at(kVmClockDevice)) return std::nullopt;
   const char* cause = everyone_may_read(kVmClockDevice)
                           ? "it is turned off in the configuration, or this process can't use it"

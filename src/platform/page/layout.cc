@@ -19,7 +19,7 @@ uint64_t ScopesRecord::key(Scope scope) const {
 }
 
 bool intact(const SlotCopy& copy) {
-  const auto& [record, more, further] = copy;
+  const auto& [record, more, further, late_vmclock] = copy;
   return record.checksum == checksum_of(record) && record.slot.valid() &&
          more.checksum == checksum_of(more) && more.slot_checksum == record.checksum &&
          reasonable(more.held) && reasonable(more.estimate) &&
@@ -145,8 +145,11 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   const auto named = scopes();
   if (!named) return tl::unexpected(named.error());
 
-  PageContents contents{cluster.generation != 0 ? first.slot : Slot{}, std::move(written->clock),
-                        std::move(written->agent), written->memory, cluster.wall_steps};
+  PageContents contents{.slot = cluster.generation != 0 ? cluster.delayed().slot : Slot{},
+                        .clock = agents_clocks(std::move(written->clock), cluster.late_vmclock),
+                        .notes = std::move(written->agent),
+                        .memory = written->memory,
+                        .wall_steps = cluster.wall_steps};
   contents.slots.cluster() = cluster.delayed();
   contents.slots.cluster().slot = contents.slot;
   // After the slot: a window is in the list before another takes its place there.

@@ -14,7 +14,7 @@
 namespace sc {
 
 inline constexpr uint64_t kPageMagic = 0x4b434c434e415053;  // "SPANCLCK"
-inline constexpr uint32_t kPageVersion = 6;
+inline constexpr uint32_t kPageVersion = 7;
 // A later format only adds to the page, so a library that knows this one can still read it.
 inline constexpr uint32_t kOldestPageVersion = 1;
 
@@ -135,7 +135,10 @@ struct SecondPart {
   Twin<DoubtsRecord> doubts;                  // from format 4 on
   std::atomic<LocalTime> steps_watched;       // likewise: when `wall_steps` was last true; 0: never
   PerScope<Companion<CourseRecord>> courses;  // from format 6 on
-  std::array<uint8_t, 64> spare;
+  // From format 7 on. If the agent watches the default VMClock while the notes name none, this is
+  // the slots' marker xor kPageMagic, and is written after them. Otherwise it is 0.
+  std::atomic<uint64_t> late_vmclock;
+  std::array<uint8_t, 56> spare;
   uint64_t unused;  // holds the place of a retired field
 };
 
@@ -180,6 +183,12 @@ uint64_t checksum_of(const Record& record) {
 // Never 0.
 uint64_t clock_key_of(const ClockOptions& clock);
 
+// The clocks that the agent reads, from those that the notes name.
+inline ClockOptions agents_clocks(ClockOptions named, uint64_t late_vmclock) {
+  if (late_vmclock != 0 && named.vmclock == kNoVmClock) named.vmclock = kVmClockDevice;
+  return named;
+}
+
 enum class PageFault : uint8_t { missing, forbidden, foreign, truncated, damaged, version, system };
 
 // A slot's words as they were found. A cut of the file may have turned any of them into zeros.
@@ -187,12 +196,22 @@ struct SlotCopy {
   SlotRecord record;
   HeldRecord more;
   CourseRecord further;
+  uint64_t late_vmclock = 0;  // as on the page, and no newer than the slot
 
+  // That of the agent's VMClock when it made the slot.
+  uint64_t vm_marker() const {
+    return late_vmclock != 0 ? late_vmclock ^ kPageMagic : record.slot.baseline.reading.markers.vm;
+  }
   // Quicker than the checksums, to know again a copy that was found intact.
   uint64_t digest() const { return sum_of(record) + sum_of(more) + sum_of(further); }
   bool has_course() const { return further.slot_checksum == record.checksum; }
   Course course() const { return has_course() ? further.course : Course{}; }
-  DelayedSlot delayed() const { return {record.slot, more.held, more.estimate, course()}; }
+  // As the agent gave it.
+  DelayedSlot delayed() const {
+    DelayedSlot given{record.slot, more.held, more.estimate, course()};
+    given.slot.baseline.reading.markers.vm = vm_marker();
+    return given;
+  }
 
  private:
   template <class Record>
@@ -224,8 +243,16 @@ class PageView {
   // It is of one generation if `look`, at that scope's slot, is current afterwards.
   SlotCopy copy(Scope scope, Twin<SlotRecord>::Look look) const {
     const SecondPart& second = file_->at<const PageLayout>()->second;
-    return {look.whole(), second.held[scope].load(look.generation()),
-            second.courses[scope].load(look.generation())};
+    return {.record = look.whole(),
+            .more = second.held[scope].load(look.generation()),
+            .further = second.courses[scope].load(look.generation()),
+            .late_vmclock = late_vmclock()};
+  }
+  // An agent of an earlier format leaves that word as it finds it.
+  uint64_t late_vmclock() const {
+    const PageLayout& page = *file_->at<const PageLayout>();
+    const uint64_t word = page.second.late_vmclock.load(std::memory_order_acquire);
+    return word != 0 && page.first.header.version >= 7 ? word : 0;
   }
   // The file was cut short, and this view has only zeros from then on.
   bool detached() const { return file_->detached(); }

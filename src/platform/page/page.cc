@@ -186,15 +186,19 @@ bool PageWriter::drop_if_damaged() {
   return dropped_ = true;
 }
 
-Result<> PageWriter::name_clock(const ClockOptions& clock) {
+Result<> PageWriter::name_clock(const ClockOptions& clock, const PageWriter* former) {
   const size_t room = sizeof(NotesRecord::bytes) - encode(Notes{{}, Bytes(kLargestNotes)}).size();
   if (clock.software_clock.size() + clock.vmclock.size() > room)
     return fail("the paths of the software clock and the VMClock may be {} bytes long in all",
                 room);
-  encoded_clock_ = encode(clock);
-  clock_key_ = clock_key_of(clock);
-  const PageContents left =
-      PageView::of(file_).and_then(&PageView::contents).value_or(PageContents{});
+  const auto view = PageView::of(file_);
+  const ClockOptions without{"", kNoVmClock};
+  late_vmclock_ = clock == ClockOptions{"", kVmClockDevice} &&
+                  (view.and_then(&PageView::notes).value_or(Notes{}).clock == without ||
+                   (former != nullptr && former->late_vmclock_));
+  encoded_clock_ = encode(late_vmclock_ ? without : clock);
+  clock_key_ = clock_key_of(late_vmclock_ ? without : clock);
+  const PageContents left = view.and_then(&PageView::contents).value_or(PageContents{});
   write_notes(left.notes, left.memory);
   return {};
 }
@@ -215,6 +219,7 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& 
     const auto& [slot, held, estimate, course] = slots[scope];
     check(held || slot.era.id == 0, "a slot with a span has both parts");
     SlotRecord record{slot, clock_key_, named.key(scope)};
+    if (late_vmclock_) record.slot.baseline.reading.markers.vm = 0;
     record.checksum = checksum_of(record);
     HeldRecord more{held.value_or(Undelayed{}), estimate, record.checksum};
     more.checksum = checksum_of(more);
@@ -225,6 +230,10 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& 
     file_->at<PageLayout>()->second.courses[scope].store(place.next_generation(), further);
     place.store(record);
   }
+  // After the slots, so that no marker vouches for a slot from before it.
+  const uint64_t marker = slots.cluster().slot.baseline.reading.markers.vm;
+  file_->at<PageLayout>()->second.late_vmclock.store(late_vmclock_ ? marker ^ kPageMagic : 0,
+                                                     std::memory_order_release);
 }
 
 void PageWriter::publish_doubts(uint64_t cluster, const DoubtList& doubts) {

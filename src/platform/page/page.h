@@ -82,7 +82,12 @@ class PageWriter {
   bool drop_if_damaged();
 
   // Names the clocks (Clock::options()). Call it before `publish`, and when they change.
-  Result<> name_clock(const ClockOptions& clock);
+  //
+  // Libraries before 0.7.0 refuse all reads unless they can open a VMClock that the page names. So
+  // a page that has named none goes on doing so, and shows the default device only to later ones.
+  // Give `former` if this page takes the place of another.
+  Result<> name_clock(const ClockOptions& clock, const PageWriter* former = nullptr);
+  bool vmclock_is_late() const { return late_vmclock_; }
   // A few stores, and once a second a look at the clock source. Publish again whenever the
   // oscillator changes.
   void publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots);
@@ -111,6 +116,7 @@ class PageWriter {
   bool steps_rose_ = true;  // since they last fell, as they may have under the last agent
   bool lists_doubts_ = false;
   bool dropped_ = false;
+  bool late_vmclock_ = false;
 };
 
 }  // namespace sc

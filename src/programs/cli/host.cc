@@ -33,7 +33,12 @@ std::optional<LocalTime> local_now(const Path& page, const PageContents& content
       is_memory_backed(page).value_or(false)) {
     baseline.reading.markers.boot = machine->boot;
   }
-  auto clock = Clock::open(contents.clock, baseline);
+  ClockOptions clocks = contents.clock;
+  if (lacks_vmclock(clocks)) {
+    clocks.vmclock = kNoVmClock;
+    baseline.reading.markers.vm = 0;
+  }
+  auto clock = Clock::open(clocks, baseline);
   const Instant now = clock ? clock->read().instant : Instant{};
   return now.oscillator == baseline.oscillator ? std::optional(now.ticks) : std::nullopt;
 }
