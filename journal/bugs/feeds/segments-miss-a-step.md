@@ -2,15 +2,29 @@
 
 Known since they were built (K37). A second model tried to refute [the argument](../../what-clients-cannot-tell.md), and could not. After the agent was killed and the clock stepped back by 1 s, a read lay 999 ms below an earlier span.
 
-**Open.** The reader adds a bound from the file to its own wall clock. Until some process has run, the file is the same with a step of any size as without. None of these was built:
+**The part that went: 5 s after the agent's end.** Readers trust a segment for that long. The agent now forks a watcher, which sleeps on a pipe. Once the pipe closes it judges the clocks as the agent did,
+and writes "unknown" at a step, a fast slew or a refusal. It also does so if a step came in the 5 s before, since the agent may have been paused. On a real kernel the status is "unknown" at the first look, 5 ms after the step, where 0.6.0 says "synchronized".
+It costs one sleeping process, only with `clockbound_dir`. We had rejected it because "whatever kills a unit kills both", but `KillMode=process` sees to that.
 
 | option | why not |
 | --- | --- |
-| Date each bound 4 s back, so that it lapses 1 s after a kill | It only shortens the exposure, and readers would exit at each restart of the agent. |
-| A second process that outlives the agent | It too runs only after the step, and whatever kills a unit kills both. |
+| A watcher in `ExecStopPost`, as a study proposed | systemd starts no new agent until it ends, so every restart would let the segments lapse. It also serves only systemd. |
+| "Unknown" as soon as the agent ends | Readers would exit at each restart of the agent. |
+| Date each bound 4 s back, so that it lapses 1 s after a kill | The same, and it only shortens the exposure. |
 | Publish the kernel's fastest slew, a tenth | It adds 4 ms at the least, and covers no step. |
 | Layout 2's marker of disruptions | It needs VMClock, and shows no step. |
 
-The cautious branch is the status "unknown" for good. Our `libclockbound.so` has no such exposure.
+**Open: until a process of ours has run.** The reader is ClockBound's. It loads the file, reads the wall clock and the coarse monotonic clock, and gives the wall clock plus or minus a bound that grows with the file's age.
 
-**Test.** The case `segments_miss_a_step_after_a_kill`, which is expected to fail.
+| | the first run | the second |
+| --- | --- | --- |
+| We write the file, and then no process of ours runs. | yes | yes |
+| A millisecond later | nothing happens | the wall clock is stepped back by *S* |
+| The reader finds | that file, at that age | the same |
+| Its interval | holds cluster time | is the first run's, moved by *S* |
+
+All that we choose is the file, which is the same in both runs. If its status is "synchronized" its bound is finite, and a larger *S* makes the second run wrong. If it is "unknown", the first run has no time either, which ends the feature.
+The kernel can be made to write to a mapped file when a process dies, by a robust futex, but we know no way to make it do so within a step. The exposure lasts for one wake-up, or up to 5 s if the agent is paused, or killed together with its watcher.
+The watcher could cover the pause only by writing beside a live agent. Our `libclockbound.so` has no such exposure.
+
+**Tests.** `segments_outlive_a_killed_agent`, and `segments_miss_a_step_after_a_kill`, which is expected to fail.

@@ -15,8 +15,6 @@
 namespace sc {
 namespace {
 
-// Also how long a fast slew or a refusal can go unnoticed.
-constexpr Duration kSegmentPeriod = 20ms;
 constexpr Duration kBetweenTries = 100ms;
 // For a server's mark. That lists all of the machine's Unix sockets, and anyone can ask for NTP.
 constexpr Duration kBetweenLooks = 1s;
@@ -93,11 +91,8 @@ class FeedLoop {
       era_ = read_page(options_.page)
                  .map([](const auto& page) { return page.slot.era; })
                  .value_or(Era{});
-    SegmentSample sample{system_clock(CLOCK_MONOTONIC_COARSE), system_clock(CLOCK_MONOTONIC_RAW)};
-    const int error = sample_wall(clock_.get(), sample.wall);
-    sample.raw_after = system_clock(CLOCK_MONOTONIC_RAW);
-    if (error == SPANCLOCK_OK && era_.id != 0 && era_.id == now.timescale.era) sample.era = era_;
-    return sample;
+    const bool known = era_.id != 0 && era_.id == now.timescale.era;
+    return SegmentSample::take(clock_.get(), known ? std::optional(era_) : std::nullopt);
   }
 
   // Cluster time leans toward the servers' wall clocks. If those followed it, nothing would.

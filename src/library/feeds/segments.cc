@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "common/wire/codec.h"
+#include "platform/clock/machine.h"
 
 namespace sc {
 namespace {
@@ -121,6 +122,13 @@ bool renew_segment(const Mapping& memory, const SegmentLayout& layout, const Seg
 
 }  // namespace
 
+SegmentSample SegmentSample::take(spanclock* clock, const std::optional<Era>& era) {
+  SegmentSample sample{system_clock(CLOCK_MONOTONIC_COARSE), system_clock(CLOCK_MONOTONIC_RAW)};
+  if (sample_wall(clock, sample.wall) == SPANCLOCK_OK) sample.era = era;
+  sample.raw_after = system_clock(CLOCK_MONOTONIC_RAW);
+  return sample;
+}
+
 // Cluster time parts from the raw clock by up to twice the oscillators' bound plus the steering's
 // slew, and the wall clock by its own slew. A twentieth more covers the products of those rates.
 std::optional<SegmentBound> SegmentJudge::next(const SegmentSample& sample) {
@@ -135,7 +143,7 @@ std::optional<SegmentBound> SegmentJudge::next(const SegmentSample& sample) {
   return SegmentBound{sample.coarse, bound, ppm * 1000};
 }
 
-Result<Segments> Segments::open(const Path& folder) {
+Result<Segments> Segments::open(const Path& folder, Duration patience) {
   Path reached;
   for (const Path& part : folder) {
     reached /= part;
@@ -145,7 +153,7 @@ Result<Segments> Segments::open(const Path& folder) {
       return fail("can't open {} to readers: {}", reached.native(), last_error());
   }
   Segments segments;
-  segments.lock_ = TRY(lock_folder(folder));
+  segments.lock_ = TRY(lock_folder(folder, patience));
   for (size_t n = 0; n < kLayouts.size(); ++n) {
     const Path path = folder / kLayouts.at(n).name;
     Fd& file = segments.files_.at(n).fd;

@@ -23,6 +23,9 @@ struct SegmentBound {
 // How fast the wall clock may run against the counter, either way, while a bound is published.
 inline constexpr uint32_t kFastestSlewPpm = 1000;
 
+// Between two samples, and so how long a fast slew or a refusal can go unnoticed.
+inline constexpr Duration kSegmentPeriod = 20ms;
+
 // One look at all the clocks, in the order of the fields.
 struct SegmentSample {
   Duration coarse{};      // CLOCK_MONOTONIC_COARSE
@@ -30,6 +33,9 @@ struct SegmentSample {
   WallAndSpan wall;
   Duration raw_after{};
   std::optional<Era> era;  // nothing: the read was refused, and `wall.span` is void
+
+  // `era` is the clock's, if that is known.
+  static SegmentSample take(spanclock* clock, const std::optional<Era>& era);
 };
 
 // Says what to publish. Nothing means "unknown".
@@ -46,8 +52,9 @@ class SegmentJudge {
 // A file that was emptied is whole again after the next write.
 class Segments {
  public:
-  // Readers see no change in segments that are there, until the first `write`.
-  static Result<Segments> open(const Path& folder);
+  // Readers see no change in segments that are there, until the first `write`. `patience` is for
+  // the folder's lock.
+  static Result<Segments> open(const Path& folder, Duration patience = 0s);
   Result<> write(const std::optional<SegmentBound>& bound);
 
  private:

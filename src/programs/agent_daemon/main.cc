@@ -5,6 +5,7 @@
 #include <array>
 
 #include "library/feeds/feeds.h"
+#include "library/feeds/segment_watcher.h"
 #include "platform/config/key_files.h"
 #include "platform/os/background.h"
 #include "platform/os/log.h"
@@ -192,6 +193,12 @@ int run(int argc, char** argv) {
   const auto files = read_files(*options);
   if (!files) return complain(files.error(), kBadInput);
   const AgentConfig& config = files->config;
+  const auto watcher = config.clockbound_dir.empty()
+                           ? Fd()
+                           : start_segment_watcher(config.page, config.clockbound_dir);
+  if (!watcher)
+    log(Level::error, "no process will watch ClockBound's segments once the agent has ended: {}",
+        watcher.error());
   const auto driver = AgentDriver::open(config, options->data_dir);
   if (!driver) return complain(driver.error(), kFailed);
   const ServerConfig usual_server;

@@ -1,7 +1,7 @@
 """Right: a reader of ClockBound's segments gets an interval that holds cluster time, or the status
 "unknown" (beyond F4).
-Trigger: the agent is killed, and the wall clock is then stepped back by a second. Only the reader
-is left to see that, so it adds the step itself. The control makes none."""
+Trigger: the agent is killed, and the wall clock is then stepped back by a second. The reader
+adds the step itself, and so reads before any other process has run. The control makes none."""
 
 import struct
 import sys
