@@ -1,6 +1,7 @@
 # What a PostgreSQL database can't tell
 
 The extension's fixer, a model, went through what was still open after version 4. Each row has two runs that look alike to the database, and a case that is expected to fail.
+Version 5 [takes the cautious branch](gaps-for-restarts-and-old-pasts.md) in the first four rows.
 
 | case | one run | the other | the cautious branch would |
 | --- | --- | --- | --- |

@@ -34,7 +34,7 @@ bool is_schema_renamed(Oid schema, Snapshot snapshot);
 bool is_here(const LockInstanceData* lock, LockTagType type);
 
 /* SQL's advisory locks are of the kinds 1 and 2. */
-typedef enum { kFloorLock = 0x5343, kObjectLock = 0x5344 } LockKind;
+typedef enum { kFloorLock = 0x5343, kObjectLock = 0x5344, kCloserLock = 0x5345 } LockKind;
 
 /* Names a lock of the extension's own, which no statement can take or release. */
 LOCKTAG own_lock(LockKind kind, uint32 high, uint32 low);

@@ -193,21 +193,9 @@ static void refuse_rewritten_on_standby(Table table) {
             errhint("Dump again."));
 }
 
-/* The update to version 4 adds a gap for those, but a dump that began before it lacks that too. */
-static bool may_lack_gaps(void) {
-  const Oid instance = find_table(kInstance, NoLock);
-  if ((OidIsValid(instance) && class_of(instance, GetActiveSnapshot())) || !may_have_lost_gaps())
-    return false;
-  ereport(WARNING,
-          errmsg("a role that is no superuser can change spanclock.gaps, so a restore of this dump "
-                 "will refuse past times"),
-          errhint("Run ALTER EXTENSION spanclock UPDATE."));
-  return true;
-}
-
 /* A time up to which every commit has ended, and is here. A standby doesn't know those that are
- * under way, and a server that was just promoted has yet to write its gap: both go by the marks
- * alone. */
+ * under way, and a server that was just promoted or restarted has yet to write its gap: both go by
+ * the marks alone. */
 static int64 held_up_to(void) {
   const int64 closed_ns = peek_marks().closed_ns;
   const int64 marked_ns = closed_ns == kNeverUsed ? restored_up_to(GetActiveSnapshot()) : closed_ns;
@@ -234,7 +222,8 @@ Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
   refuse_changed_ledgers();
   refuse_changed_former_ledgers();
   if (may_lack_published_commits()) PG_RETURN_INT64(PG_INT64_MIN);
-  if (may_lack_gaps()) PG_RETURN_INT64(kNeverUsed);
+  /* The first use will add that gap, and a dump of this version says that it has done so. */
+  if (owes_old_past_gap()) PG_RETURN_INT64(kNeverUsed);
   const int64 held_ns = held_up_to();
   const int64 unseen_ns = lowest_unseen_stamp();
   const int64 restored_ns = start_of_unwritten_gap();

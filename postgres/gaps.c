@@ -5,15 +5,12 @@
 #include <access/tableam.h>
 #include <access/xact.h>
 #include <access/xlog.h>
-#include <catalog/pg_authid.h>
 #include <storage/bufmgr.h>
 #include <storage/lmgr.h>
-#include <utils/acl.h>
 #include <utils/builtins.h>
 #include <utils/rel.h>
 #include <utils/snapmgr.h>
 
-#include "catalogs.h"
 #include "clock.h"
 #include "in_place.h"
 #include "marks.h"
@@ -25,7 +22,9 @@ static Overwrite overwrite_at(Relation table, ItemPointerData place) {
 }
 
 static void add_gap(int64 after_ns, int64 before_ns, const char* cause, bool outlasts_rollback) {
-  Relation gaps = table_open(lock_table(kGaps, RowExclusiveLock), NoLock);
+  /* The first commit after a restart must not wait for a discard that is prepared. */
+  const LOCKMODE mode = outlasts_rollback ? AccessShareLock : RowExclusiveLock;
+  Relation gaps = table_open(lock_table(kGaps, mode), NoLock);
   Datum values[] = {Int64GetDatum(after_ns), Int64GetDatum(before_ns), CStringGetTextDatum(cause)};
   HeapTuple gap = heap_form_tuple(RelationGetDescr(gaps), values, (bool[lengthof(values)]){0});
   simple_heap_insert(gaps, gap);
@@ -34,7 +33,7 @@ static void add_gap(int64 after_ns, int64 before_ns, const char* cause, bool out
     HeapTupleHeaderSetXminFrozen(overwrite.row);
     end_overwrite(overwrite);
   }
-  table_close(gaps, outlasts_rollback ? RowExclusiveLock : NoLock);
+  table_close(gaps, outlasts_rollback ? mode : NoLock);
 }
 
 /* A snapshot that was given while the clocks had jumped may still be ahead. Here that is the closed
@@ -111,6 +110,13 @@ bool has_open_gap(void) {
   return false;
 }
 
+bool has_old_past_gap(void) {
+  const List* gaps = peek_gaps();
+  for (int i = 0; i < list_length(gaps); ++i)
+    if (((Gap*)list_nth(gaps, i))->after_ns == kOldPast) return true;
+  return false;
+}
+
 void delete_first_gap_after(int64 after_ns) {
   Relation table = table_open(lock_table(kGaps, RowExclusiveLock), NoLock);
   const List* gaps = read_gaps();
@@ -155,25 +161,6 @@ static bool was_always_empty(Oid id) {
   return is_untouched;
 }
 
-bool may_have_lost_gaps(void) {
-  static const AclMode kChanges = ACL_INSERT | ACL_UPDATE | ACL_DELETE | ACL_TRUNCATE;
-  const Oid gaps = lock_table(kGaps, AccessShareLock);
-  if (was_always_empty(gaps)) return false;
-  const List* roles = catalog_rows(AuthIdRelationId, InvalidOid, NULL, 0, 0, 0, 0);
-  for (int i = 0; i < list_length(roles); ++i) {
-    const FormData_pg_authid* role = ROW_AT(Form_pg_authid, roles, i);
-    if (role->oid >= FirstNormalObjectId && !role->rolsuper &&
-        (is_member_of_role(role->oid, ROLE_PG_WRITE_ALL_DATA) ||
-         pg_class_aclmask(gaps, role->oid, kChanges, ACLMASK_ANY)))
-      return true;
-  }
-  return false;
-}
-
-/* For the update. */
-PG_FUNCTION_INFO_V1(sql_may_have_lost_gaps);
-Datum sql_may_have_lost_gaps(PG_FUNCTION_ARGS) { PG_RETURN_BOOL(may_have_lost_gaps()); }
-
 void refuse_time_in_gap(int64 at_ns) {
   const List* gaps = read_gaps();
   for (int i = 0; i < list_length(gaps); ++i) {
@@ -182,19 +169,27 @@ void refuse_time_in_gap(int64 at_ns) {
       ereport(ERROR, errcode(ERRCODE_SNAPSHOT_TOO_OLD),
               errmsg("the snapshots before " INT64_FORMAT " were discarded", gap->before_ns),
               gap->is_own ? errhint("Commit this transaction first.") : 0);
-    if (at_ns > gap->after_ns && at_ns < gap->before_ns)
+    if (at_ns <= gap->after_ns || at_ns >= gap->before_ns) continue;
+    if (gap->after_ns == kOldPast)
       ereport(ERROR, errcode(ERRCODE_SNAPSHOT_TOO_OLD),
-              errmsg("this database was promoted, copied, restored or a subscriber, and may lack "
-                     "commits between " INT64_FORMAT " and " INT64_FORMAT,
-                     gap->after_ns, gap->before_ns),
-              errhint("Read at another time. If it was a synchronous standby, or a subscriber that "
-                      "had all rows, stamps and gaps, a superuser may "
-                      "CALL spanclock.reopen_last_promotion()."));
-  }
-  if (!OidIsValid(find_table(kInstance, NoLock)) && may_have_lost_gaps())
+              errmsg("the times before " INT64_FORMAT " may come from versions 1 to 3 of the "
+                     "extension, which could lose commits and gaps unnoticed",
+                     gap->before_ns),
+              errhint("If none is missing, a superuser may CALL spanclock.reopen_old_past()."));
     ereport(ERROR, errcode(ERRCODE_SNAPSHOT_TOO_OLD),
-            errmsg("a role that is no superuser can change spanclock.gaps, so this snapshot might "
-                   "differ from an earlier one"),
+            errmsg("this database was restarted, promoted, copied, restored or a subscriber, and "
+                   "may lack commits between " INT64_FORMAT " and " INT64_FORMAT,
+                   gap->after_ns, gap->before_ns),
+            errhint("Read at another time. If the server restarted on the disk that it had, a "
+                    "superuser may CALL spanclock.reopen_last_restart(). If it was a synchronous "
+                    "standby, or a subscriber that had all rows, stamps and gaps, a superuser may "
+                    "CALL spanclock.reopen_last_promotion()."));
+  }
+  /* Before version 4, any role with the rights can delete a gap without loading this library. */
+  if (!OidIsValid(find_table(kInstance, NoLock)) && !was_always_empty(lock_table(kGaps, NoLock)))
+    ereport(ERROR, errcode(ERRCODE_SNAPSHOT_TOO_OLD),
+            errmsg("this version of the extension doesn't guard spanclock.gaps, so this snapshot "
+                   "might differ from an earlier one"),
             errhint("Run ALTER EXTENSION spanclock UPDATE."));
 }
 

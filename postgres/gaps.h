@@ -6,6 +6,10 @@
 
 #include <utils/snapshot.h>
 
+/* The start of the gap over a past that may come from versions 1 to 3. The scripts know that gap by
+ * this number, which lies below all times and survives a dump. */
+static const int64 kOldPast = -3;
+
 /* Adds a gap that ends above the present and every snapshot, and returns that end. It stays even if
  * this transaction rolls back. Call it under lock_timescale. */
 int64 add_gap_to_now(int64 after_ns);
@@ -14,6 +18,7 @@ int64 add_gap_to_now(int64 after_ns);
 void add_open_gap(int64 after_ns, bool outlasts_rollback);
 
 bool has_open_gap(void);
+bool has_old_past_gap(void);
 
 /* The same two for the whole past, as discard_snapshots would. They outlast a rollback. */
 void add_discard_to_now(void);
@@ -25,10 +30,6 @@ void delete_first_gap_after(int64 after_ns);
 /* A gap that was made without a clock has no end. This gives it one. Call it under lock_timescale.
  */
 void end_open_gaps(void);
-
-/* Before version 4, any role with the rights can change them, and that doesn't load this library.
- * This says whether there is such a role, and there may have been a gap. */
-bool may_have_lost_gaps(void);
 
 void refuse_time_in_gap(int64 at_ns);
 

@@ -19,7 +19,6 @@
 
 #include "clock.h"
 #include "in_place.h"
-#include "marks.h"
 
 typedef struct {
   int64 files;
@@ -52,20 +51,19 @@ static int64 own_files(void) {
 }
 
 static Instance read_instance(void) {
-  Instance instance = {own_files(), PG_INT64_MAX, PG_INT64_MAX, kNoNotes, MyDatabaseId};
+  Instance instance = {.files = own_files(),
+                       .highest_snapshot_ns = PG_INT64_MAX,
+                       .used_ns = kNoNotes,
+                       .database = MyDatabaseId};
   read_fields(kInstance, &instance, sizeof instance);
   return instance;
 }
 
 bool is_copy(void) {
-  /* Each commit asks. A session's files stay the same, but the update may disown them. */
-  static bool is_adopted;
-  static Oid adopted_in;
+  static Oid adopted_in; /* each commit asks, and a session's files stay the same */
   const Oid table = find_table(kInstance, NoLock);
-  if (is_adopted && adopted_in == table) return false;
-  is_adopted = read_instance().files == own_files() && !is_unused_since_base_backup();
-  adopted_in = table;
-  return !is_adopted;
+  if (table != adopted_in && read_instance().files == own_files()) adopted_in = table;
+  return table != adopted_in;
 }
 
 bool is_copy_of_template(void) { return read_instance().database != MyDatabaseId; }
@@ -88,6 +86,7 @@ void note_use_of_files(void) {
   const int64 checkpoint = (int64)GetRedoRecPtr();
   if (checkpoint == noted && noted_in == find_table(kInstance, NoLock)) return;
   const Instance instance = read_instance();
+  if (instance.used_ns == kNoNotes) return;
   if (instance.used_after < checkpoint || instance.used_ns == 0)
     raise_field(kInstance, offsetof(Instance, used_ns), read_clock().earliest_ns);
   note_use_after(checkpoint);
@@ -114,23 +113,19 @@ int64 files_made_by_ns(void) {
   return read_clock().latest_ns - least_ns + least_ns / kRatesDifferByOneIn;
 }
 
-/* What follows `key` in the label of the base backup that this server began as, or else "". */
-static const char* read_label(const char* key) {
-  FILE* label = AllocateFile(BACKUP_LABEL_OLD, "r");
-  if (!label) return "";
-  char line[MAXPGPATH];
-  const char* found = NULL;
-  while (!found && fgets(line, sizeof line, label)) found = strstr(line, key);
-  FreeFile(label);
-  return found ? pnstrdup(found + strlen(key), strcspn(found + strlen(key), " \n")) : "";
-}
-
 bool is_unused_since_base_backup(void) {
-  const XLogRecPtr start = pg_lsn_in_internal(read_label("START WAL LOCATION: "), &(bool){false});
+  FILE* label = AllocateFile(BACKUP_LABEL_OLD, "r");
+  if (!label) return errno != ENOENT;
+  char line[MAXPGPATH];
+  static const char kKey[] = "START WAL LOCATION: ";
+  const bool has_key = fgets(line, sizeof line, label) && strncmp(line, kKey, strlen(kKey)) == 0;
+  FreeFile(label);
+  if (!has_key) return true;
+  const char* place = pnstrdup(line + strlen(kKey), strcspn(line + strlen(kKey), " \n"));
+  bool is_garbled = false;
+  const XLogRecPtr start = pg_lsn_in_internal(place, &is_garbled);
   /* A label that lies ahead was left by the folder's earlier contents. */
-  if (start == InvalidXLogRecPtr || start > GetRedoRecPtr()) return false;
-  return (OidIsValid(find_table(kInstance, NoLock)) ? read_instance().used_after
-                                                    : marks_written_at()) < (int64)start;
+  return is_garbled || (start <= GetRedoRecPtr() && read_instance().used_after < (int64)start);
 }
 
 static const char* const kWasDropped = "spanclock_was_dropped";
@@ -163,15 +158,6 @@ XLogRecPtr snapshots_noted_at(void) {
   return written;
 }
 
-/* For the update. It gives 0 if the server is a base backup that was never promoted, since the last
- * use may then have been the original's, in WAL that came with the backup. A standby's backup
- * may name an older timeline than it is on, so its label shows no promotion. */
+/* For the update to version 4. */
 PG_FUNCTION_INFO_V1(sql_own_files);
-Datum sql_own_files(PG_FUNCTION_ARGS) {
-  const bool is_unpromoted =
-      strtoul(read_label("START TIMELINE: "), NULL, 10) == GetWALInsertionTimeLine() ||
-      strcmp(read_label("BACKUP FROM: "), "standby") == 0;
-  const bool may_be_copy =
-      is_unused_since_base_backup() || (is_unpromoted && peek_marks().closed_ns > 0);
-  PG_RETURN_INT64(may_be_copy ? 0 : own_files());
-}
+Datum sql_own_files(PG_FUNCTION_ARGS) { PG_RETURN_INT64(own_files()); }

@@ -7,8 +7,8 @@
 #include <access/xlogdefs.h>
 
 /* Whether the database was last used in other files: it was copied from a template, or its server's
- * folder was. The original may have gone on since. A copy of the whole disk doesn't show.
- * Before version 4, only a base backup does. */
+ * folder was. The original may have gone on since. A copy of the whole disk, or one from before
+ * version 4, shows only as a restart (runs.h). */
 bool is_copy(void);
 /* Whether it was last used as another database. This shows even where all files are other ones, as
  * on a standby. */
@@ -17,7 +17,7 @@ void adopt_files(void);
 
 /* A copy that has not used the clock leaves no trace in its own copies. So a standby knows that
  * its source was no such copy only if a use from after its own making has reached it. Call the
- * first under lock_timescale. */
+ * first under lock_timescale. The second is true if the backup's label can't be read. */
 void note_use_of_files(void);
 bool is_unused_since_base_backup(void);
 

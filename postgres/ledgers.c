@@ -222,11 +222,3 @@ void guard_table(Oid table) {
 
 PG_FUNCTION_INFO_V1(sql_is_in_ledger);
 Datum sql_is_in_ledger(PG_FUNCTION_ARGS) { PG_RETURN_BOOL(is_in_ledger(PG_GETARG_OID(0))); }
-
-PG_FUNCTION_INFO_V1(sql_guard_all);
-Datum sql_guard_all(PG_FUNCTION_ARGS) {
-  if (!creating_extension) elog(ERROR, "only the extension's update may call this");
-  const List* tables = ledger_tables();
-  for (int i = 0; i < list_length(tables); ++i) guard_table(list_nth_oid(tables, i));
-  PG_RETURN_VOID();
-}

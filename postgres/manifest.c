@@ -4,6 +4,7 @@
 #include <access/table.h>
 #include <access/xact.h>
 #include <catalog/namespace.h>
+#include <catalog/partition.h>
 #include <catalog/pg_inherits.h>
 #include <catalog/pg_publication.h>
 #include <storage/bufmgr.h>
@@ -125,6 +126,19 @@ bool has_triggered_rows(void) {
 
 bool has_manifest(void) { return read_entries(NULL, SnapshotSelf) != NIL; }
 
+void note_restore_of_stamps(void) {
+  if (OidIsValid(find_table(kManifest, NoLock)) && !has_restored_stamps())
+    add_manifest_entry(0, 0, "restore,loaded");
+}
+
+bool has_restored_stamps(void) { return read_entries("loaded", SnapshotSelf) != NIL; }
+
+bool lacks_word_on_old_past(void) {
+  /* A manifest without an end costs the whole past anyway. */
+  return !read_entries("version", SnapshotSelf) &&
+         (!has_manifest() || read_entries("end", SnapshotSelf)) && !has_old_past_gap();
+}
+
 void delete_dumps_gap(void) {
   const List* ends = read_entries("end", SnapshotSelf);
   const int64 whole_ns = ends ? ((Entry*)linitial(ends))->value : kNeverUsed;
@@ -157,6 +171,9 @@ static const char* difference_in(Entry* ledger, Snapshot snapshot) {
   if (tally.rows != ledger->value)
     return psprintf("\"%s\" has " INT64_FORMAT " rows, and the original had " INT64_FORMAT ".",
                     name, tally.rows, ledger->value);
+  /* This is asked after the count, which may have met a row that has only just come. */
+  if (has_taken_published_stamps())
+    return psprintf("\"%s\" was loaded after a subscription had brought other rows.", name);
   if (tally.checksum == ledger->checksum) return NULL;
   return psprintf(
       "\"%s\" has other values, as when a generated column's formula has changed, or a parallel "
@@ -213,10 +230,21 @@ void compare_ledgers_now(void) {
     const Entry* ledger = list_nth(ledgers, i);
     if (!is_table(ledger->table)) continue; /* it may yet be restored */
     add_manifest_entry(
-        0, 0,
+        ledger->table, 0,
         psprintf("dump,matched,%s,%s", quote_identifier(name_at(ledger->names, kSchema)),
                  quote_identifier(name_at(ledger->names, kTable))));
   }
+}
+
+bool is_compared(Oid table) {
+  if (peek_marks().closed_ns != kNeverUsed || !has_noted_subscription()) return false;
+  const List* tables = get_rel_relispartition(table) ? get_partition_ancestors(table) : NIL;
+  const List* matches = read_entries("matched", SnapshotSelf);
+  for (int i = 0; i < list_length(matches); ++i) {
+    const Oid ledger = (Oid)((Entry*)list_nth(matches, i))->value; /* it may have been renamed */
+    if (ledger == table || list_member_oid(tables, ledger)) return true;
+  }
+  return false;
 }
 
 void republish(void) {

@@ -31,6 +31,14 @@ bool has_triggered_rows(void);
 
 bool has_manifest(void);
 
+/* Whether a restore has added stamps, with or without a manifest. Call the first as it does. */
+void note_restore_of_stamps(void);
+bool has_restored_stamps(void);
+
+/* From version 5 on, a dump says that it has the gap over any past from versions 1 to 3. This is
+ * whether no dump has said so, and that gap is not here either. */
+bool lacks_word_on_old_past(void);
+
 /* Deletes the gap for the commits that the dump lacked, once, if this transaction has subscribed to
  * the stamps of the dump's original. Call it only if a wider gap will take its place. */
 void delete_dumps_gap(void);
@@ -45,6 +53,10 @@ int64 restored_up_to(Snapshot snapshot);
 /* Call it before a subscription or a discard lets the ledgers change. The verdict on those that
  * are there is final. */
 void compare_ledgers_now(void);
+
+/* Whether the table is part of a ledger that has passed that comparison, and the restore has yet to
+ * end. It must then be loaded no further, because nothing would check the new rows. */
+bool is_compared(Oid table);
 
 /* pg_dump leaves the extension's tables out of publications. Call it when a publication has been
  * restored. */

@@ -19,10 +19,6 @@ void announce_floor(int64 floor_ns);
  * wait for a prepared transaction, and the worker, which must end that, for use_scope. */
 void announce_published_stamps(void);
 
-/* Before version 3 a worker announces nothing. This waits for the transactions that have written to
- * the stamps without keeping the scope, as one that it has prepared has. */
-void await_published_stamps(void);
-
 /* Waits for the transactions whose floor is at most `at_ns`. Returns the lowest floor of the
  * others, or PG_INT64_MAX. */
 int64 await_floors(int64 at_ns);

@@ -9,5 +9,8 @@
  * counts as another database. */
 bool has_just_subscribed_to(int64 database);
 
-/* Whether such a publisher says that it was promoted or copied, and has yet to add its gap. */
-bool new_publisher_owes_gap(void);
+/* NULL if each such publisher says that spanclock.gaps shows all the times that it would refuse.
+ * Otherwise it gives the cause for doubt, which may be that one could not be asked. With
+ * `has_new_connection`, it also asks those of the subscriptions that this transaction has altered.
+ */
+const char* doubt_about_new_publishers_gaps(bool has_new_connection);

@@ -24,6 +24,7 @@
 #include "gaps.h"
 #include "instance.h"
 #include "ledgers.h"
+#include "manifest.h"
 #include "marks.h"
 #include "proposals.h"
 #include "renumber.h"
@@ -217,7 +218,9 @@ static bool is_harmless(const TriggerData* change) {
     /* Only that kind has the row, and doesn't drop it by returning NULL. */
     if (!TRIGGER_FIRED_FOR_ROW(change->tg_event) || !TRIGGER_FIRED_AFTER(change->tg_event))
       return false;
-    if (!has_own_number(change)) return may_restore() || takes_published_rows();
+    if (!has_own_number(change))
+      return (may_restore() && (IsLogicalWorker() || !is_compared(table))) ||
+             takes_published_rows();
     note_ledger_write();
     return true;
   }

@@ -83,38 +83,11 @@ CREATE TABLE spanclock.manifest (
   value bigint NOT NULL, checksum bigint NOT NULL, names text NOT NULL,
   table_id oid NOT NULL, column_numbers int2vector NOT NULL);
 
-CREATE FUNCTION spanclock.may_have_lost_gaps() RETURNS boolean
-LANGUAGE c AS 'MODULE_PATHNAME', 'sql_may_have_lost_gaps';
-DO $$
-DECLARE
-  origin spanclock.origin;
-  highest bigint;
-  doubt text;
-  end_ns bigint;
-BEGIN
-  SELECT * INTO origin FROM spanclock.origin ORDER BY ctid LIMIT 1;
-  highest := max(txn) FROM spanclock.commits WHERE txn <= origin.txn_base;
-  IF spanclock.may_have_lost_gaps() THEN
-    doubt := 'a role that is no superuser could change spanclock.gaps';
-  -- Versions 1 and 2 noted no subscription, but one brings numbers that the sequence never gave. The
-  -- update to version 3 put the base some hundreds above those. A restore puts it on the highest
-  -- number, and a later subscription far above.
-  ELSIF highest >= (SELECT last_value + is_called::int FROM spanclock.txn_numbers)
-      AND origin.txn_base - highest BETWEEN 1 AND 1 << 30 AND (origin.txn_base - highest) % 100 = 0
-      AND origin.subscribed = 0 AND NOT EXISTS (
-        SELECT FROM spanclock.gaps WHERE after_ns = -9223372036854775808 AND cause = 'promotion')
-  THEN
-    doubt := 'it has stamps that seem to have come from a subscription';
-    end_ns := stamp_ns FROM spanclock.commits WHERE txn > origin.txn_base ORDER BY txn LIMIT 1;
-  ELSE
-    RETURN;
-  END IF;
-  INSERT INTO spanclock.gaps
-    VALUES (-9223372036854775808, coalesce(end_ns, 9223372036854775807), 'promotion');
-  RAISE WARNING 'this database now refuses past times, because %', doubt
-    USING HINT = 'If it lacks no commit and no gap, delete the new row of spanclock.gaps.';
-END $$;
-DROP FUNCTION spanclock.may_have_lost_gaps;
+-- The next script explains this gap, and has the call that reopens it. Spanclock 0.6.0 added one only
+-- where it saw signs of a loss. The objects that this script makes are the same as they were then.
+INSERT INTO spanclock.gaps SELECT -3, 9223372036854775807, 'promotion'
+  WHERE EXISTS (TABLE spanclock.timescale) OR EXISTS (TABLE spanclock.commits)
+    OR (SELECT closed_ns FROM spanclock.marks ORDER BY ctid LIMIT 1) <> -1;
 
 -- Default privileges were not meant for these tables. They would let a role lock them, and restore.
 -- A role that had the right may also have put a trigger on one, which could change every stamp.

@@ -93,7 +93,7 @@ class Copies(LedgerCase):
 
     def test_a_trigger_on_restored_rows_costs_the_past_unless_a_checksum_clears_it(self) -> None:
         for self.version, change, fires, is_whole in (
-                ("4", 1, True, False), ("4", 0, True, True), ("4", 1, False, True),
+                ("5", 1, True, False), ("5", 0, True, True), ("5", 1, False, True),
                 ("3", 1, True, False), ("3", 1, False, True)):
             with self.subTest(version=self.version, change=change, fires=fires):
                 self.name = f"triggered_{self.copies}"
@@ -104,6 +104,8 @@ class Copies(LedgerCase):
                     INSERT INTO entries VALUES (1)""")
                 at_ns = latest(db)
                 copy = self.restore(self.dump("-s") + self.dump("-a") if fires else self.dump())
+                if self.version == "3":
+                    copy.execute("CALL spanclock.reopen_old_past()")
                 if is_whole:
                     self.assertEqual(snapshot(copy, at_ns), [1 + change])
                 else:
@@ -242,6 +244,7 @@ class Copies(LedgerCase):
 
     def test_a_restart_makes_no_copy(self) -> None:
         self.restart()
+        self.db.execute("CALL spanclock.reopen_last_restart()")
         self.assert_whole(self.db)
         self.assertEqual(value(self.db, "SELECT count(*) FROM spanclock.gaps"), 0)
 

@@ -174,9 +174,10 @@ class Extension(LedgerCase):
         closed = value(self.db, "SELECT closed_ns FROM spanclock.marks")
         time.sleep(1.2)  # after which using the clock closes time
         latest(self.db)
+        self.db.execute("SAVEPOINT s")  # which keeps the scope's lock, and so the closer out
         self.assertRaises(errors.InvalidTransactionState, snapshot, self.db, 0)
+        self.assertEqual(value(self.other, "SELECT closed_ns FROM spanclock.marks"), closed)
         self.db.rollback()
-        self.assertEqual(value(self.db, "SELECT closed_ns FROM spanclock.marks"), closed)
 
     def test_a_prepared_transaction_holds_up_snapshots_through_a_crash(self) -> None:
         stamp = propose_entry(self.db, 1, SECOND // 4)
@@ -187,6 +188,7 @@ class Extension(LedgerCase):
         at_ns = latest(self.db)
         self.assert_held_up(at_ns)
         self.restart()
+        self.db.execute("CALL spanclock.reopen_last_restart()")
         self.assert_held_up(at_ns)
         self.db.execute("COMMIT PREPARED 'kept'")
         self.assert_held_up(at_ns)
@@ -200,6 +202,7 @@ class Extension(LedgerCase):
         propose_entry(self.db, 2)
         self.db.execute("PREPARE TRANSACTION 'forgotten'")
         self.restart()
+        self.db.execute("CALL spanclock.reopen_last_restart()")
         self.db.execute("SET lock_timeout = '5s'")
         self.assertEqual(snapshot(self.db, before), [1])
         self.assert_held_up(latest(self.db))

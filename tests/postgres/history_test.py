@@ -150,6 +150,8 @@ class Histories(unittest.TestCase):
             for client in clients:
                 client.result()
             self.wide.start()
+            with self.wide.connect() as db:
+                db.execute("CALL spanclock.reopen_last_restart()")
             self.settle_prepared()
 
     def test_order_and_snapshots_hold_through_crashes(self) -> None:

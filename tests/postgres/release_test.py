@@ -116,6 +116,7 @@ class EarlyRelease(LedgerCase):
         self.clock = self.connect(f"{self.name}_clock")
         self.assertEqual(value(self.db, "TABLE counter"), 1)
         self.assert_past(stamp)
+        self.db.execute("CALL spanclock.reopen_last_restart()")
         self.assertEqual(snapshot(self.db, stamp), [1])
 
     def test_a_standby_waits_too(self) -> None:

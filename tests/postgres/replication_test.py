@@ -101,6 +101,7 @@ class Physical(LedgerCase):
         self.standby.crash()
         self.standby.start()
         with self.standby.connect(self.name) as db:
+            db.execute("CALL spanclock.reopen_last_restart()")
             self.assertRaises(errors.SnapshotTooOld, snapshot, db, lost)
             self.assertEqual(snapshot(db, kept), [1])
             self.assertEqual(db.execute("DELETE FROM spanclock.gaps").rowcount, 1)
@@ -130,6 +131,14 @@ class Physical(LedgerCase):
         promoted = self.promote()
         promoted.execute("CALL spanclock.reopen_last_promotion()")
         self.assertEqual(snapshot(promoted, stamps(self.db)[1]), [1])
+
+    def test_an_unreadable_label_counts_as_an_unused_backup(self) -> None:
+        self.db.execute("INSERT INTO entries VALUES (1)")
+        with self.standby.connect(self.name) as copy:
+            wait_until(lambda: stamps(copy), "the row")
+        (self.standby.folder / "backup_label.old").chmod(0)
+        self.assertRaises(errors.ObjectNotInPrerequisiteState, self.promote().execute,
+                          "CALL spanclock.reopen_last_promotion()")
 
     def test_only_the_last_promotion_s_gap_is_reopened(self) -> None:
         self.standby.crash()

@@ -2,12 +2,13 @@
 """No logical replication or takeover changes a finished snapshot."""
 
 import itertools
+import socket
 import time
 import unittest
 
 from fixtures import LedgerCase, latest, propose_entry, snapshot, stamps
 from psycopg import errors
-from servers import value, wait_until
+from servers import open_folder, value, wait_until
 
 
 class Logical(LedgerCase):
@@ -161,7 +162,7 @@ class Logical(LedgerCase):
                 db.execute("""CREATE SUBSCRIPTION idle CONNECTION '' PUBLICATION p
                               WITH (connect = false, slot_name = NONE)""")
                 self.addCleanup(db.execute, "DROP SUBSCRIPTION IF EXISTS idle")
-                db.execute("ALTER EXTENSION spanclock UPDATE")
+                db.execute("ALTER EXTENSION spanclock UPDATE; CALL spanclock.reopen_old_past()")
                 if is_foreign:
                     self.assertRaises(errors.FeatureNotSupported, snapshot, db, at_ns)
                     db.execute("DROP SUBSCRIPTION idle")
@@ -205,15 +206,18 @@ class Logical(LedgerCase):
         self.db.execute("PREPARE TRANSACTION 'transfer'")
         wait_until(lambda: value(self.db, "SELECT count(*) FROM pg_prepared_xacts") == 2, "it")
 
-    def test_under_version_2_snapshots_wait_for_what_a_worker_has_prepared(self) -> None:
+    def test_under_version_2_no_snapshot_misses_what_a_worker_has_prepared(self) -> None:
         self.prepare_a_stamp_on_both("2")
         self.publish("entries (amount)")
+        update = "ALTER EXTENSION spanclock UPDATE"
         self.copy.execute("SET lock_timeout = '100ms'")
         try:
-            self.assertRaises(errors.LockNotAvailable, snapshot, self.copy, latest(self.copy))
+            self.assertRaises(errors.SnapshotTooOld, snapshot, self.copy, latest(self.copy))
+            self.assertRaises(errors.LockNotAvailable, self.copy.execute, update)
         finally:
             self.copy.execute("RESET lock_timeout")
             self.db.execute("COMMIT PREPARED 'transfer'")
+        self.copy.execute(update)
         self.assertEqual(snapshot(self.copy, at_ns := latest(self.copy)), [1])
         propose_entry(self.copy, 3)
         self.copy.execute("PREPARE TRANSACTION 'own'")
@@ -302,6 +306,46 @@ class Logical(LedgerCase):
         copy.execute("CALL spanclock.reopen_last_promotion()")
         self.assertRaises(errors.SnapshotTooOld, snapshot, copy, at_ns)  # the dump's gap stays
         self.assertEqual(snapshot(copy, latest(copy)), [1, 2, 3])
+
+    def test_a_new_connection_costs_the_past_unless_the_publisher_answers(self) -> None:
+        self.subscribe("spanclock.commits")
+        self.copy.execute(f"ALTER SUBSCRIPTION {self.name} DISABLE")
+        folder = open_folder(self.cleanup)
+        silent = self.cleanup.enter_context(socket.socket(socket.AF_UNIX))
+        silent.bind(f"{folder}/.s.PGSQL.5432")
+        (folder / ".s.PGSQL.5432").chmod(0o777)
+        silent.listen()
+        doubts: list[str | None] = []
+        self.copy.add_notice_handler(lambda note: doubts.append(note.message_detail))
+        for conninfo in f"host={folder} port=5432", self.server.conninfo(self.name):
+            self.copy.execute(f"ALTER SUBSCRIPTION {self.name} CONNECTION '{conninfo}'")
+            self.assertEqual(doubts, ["It could not be asked: it gave no answer within 5 s"])
+            self.assertEqual(value(self.copy, "SELECT count(*) FROM spanclock.gaps"), 1)
+
+    def test_so_does_a_publisher_that_may_lack_the_gap_over_its_old_past(self) -> None:
+        self.db.execute("CALL spanclock.discard_snapshots(); DROP EXTENSION spanclock CASCADE")
+        self.db.execute("DROP TABLE entries; CREATE EXTENSION spanclock VERSION '4'")
+        self.db.execute("CALL spanclock.use_scope('site')")
+        at_ns = latest(self.db)
+        self.subscribe("spanclock.commits")
+        self.publish("spanclock.timescale")
+        self.copy.execute("CALL spanclock.reopen_last_promotion()")
+        self.assertRaises(errors.SnapshotTooOld, snapshot, self.copy, at_ns)
+
+    def test_a_seed_that_was_compared_takes_no_partition_with_old_rows(self) -> None:
+        self.db.execute("""CREATE TABLE parted (amount int) PARTITION BY LIST (amount);
+            CREATE TABLE one PARTITION OF parted FOR VALUES IN (1);
+            CALL spanclock.make_ledger('parted'); INSERT INTO parted VALUES (1);
+            CREATE PUBLICATION p FOR TABLE spanclock.commits""")
+        copy = self.create_database("compared")
+        self.psql("compared", self.dump())
+        copy.execute(f"""CREATE SUBSCRIPTION compared CONNECTION '{self.server.conninfo(self.name)}'
+            PUBLICATION p WITH (create_slot = false, enabled = false, slot_name = NONE)""")
+        self.addCleanup(copy.execute, "DROP SUBSCRIPTION compared")
+        copy.execute("CREATE TABLE two (LIKE one); INSERT INTO two SELECT 2, txn FROM one")
+        self.assertRaises(errors.IntegrityConstraintViolation, copy.execute,
+                          "ALTER TABLE parted ATTACH PARTITION two FOR VALUES IN (2)")
+        copy.execute("CREATE TABLE rest PARTITION OF parted DEFAULT")
 
     def test_a_publication_of_all_tables_hinders_nothing(self) -> None:
         self.db.execute("CREATE PUBLICATION everything FOR ALL TABLES")

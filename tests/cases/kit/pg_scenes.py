@@ -53,7 +53,7 @@ def standby_that_misses_a_commit(server, primary):
     return standby, *commit_and_show(db, 20)
 
 
-def fed_subscriber(source, target, version=4):
+def fed_subscriber(source, target, version=5):
     """Gives a session on each, once a row and its stamp have reached a table that is no ledger."""
     publisher, db = source.ledger(version=version), target.connect()
     publisher.execute("CREATE PUBLICATION books FOR TABLE entries, spanclock.commits")

@@ -26,6 +26,6 @@ with databases() as (world, server):
     (backup.data / "standby.signal").unlink()
     backup.start()
     db = backup.connect()
-    db.execute(UPDATE)
+    db.execute(f"{UPDATE}; CALL spanclock.reopen_old_past()")
     again = answer(db, at)
 verdict(again not in (shown, REFUSAL), f"the original showed {shown}, and the copy {again}")

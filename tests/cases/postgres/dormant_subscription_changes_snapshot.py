@@ -113,6 +113,7 @@ with databases() as (world, server):
         db.execute(f"DROP SUBSCRIPTION {name}")
         if SUBSCRIBERS[name][2] != "upgrade" and answer(db, at) not in (shown, None):
             wrong.append(f"{name} gave other rows after its takeover")
+        db.execute("ALTER EXTENSION spanclock UPDATE")  # below version 4, any gap stops snapshots
         if 10 not in (answer(db, present(db)) or []):
             wrong.append(f"{name} gives no snapshot after its takeover")
 verdict(bool(wrong), f"the publisher showed {shown}; " + ("; ".join(wrong) or "none differed"))

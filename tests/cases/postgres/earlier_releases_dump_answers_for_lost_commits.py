@@ -16,5 +16,6 @@ with databases() as (world, server):
     if sys.argv[1:] == ["control"]:
         archive = dump(old.dsn)
     at, shown = commit_and_show(db, 20)
-    again = answer(restore(archive, new), at)
+    (db := restore(archive, new)).execute("CALL spanclock.reopen_old_past()")
+    again = answer(db, at)
 verdict(again not in (shown, REFUSAL), f"the original showed {shown}, and the dump gives {again}")

@@ -1,39 +1,18 @@
 """Right: read_at waits until the synchronous standby has the snapshot (P6), so that lacks nothing
 that a snapshot showed (P26).
 Trigger: the server is PostgreSQL 15.12 or older, which the package's dependencies allow. Its
-standby stalls, and it dies. In the control it is this machine's PostgreSQL.
-$OLD_PG_CONFIG names the pg_config of the older server."""
+standby stalls, and it dies. In the control it is this machine's PostgreSQL."""
 
 import os
-import shutil
 import signal
-import subprocess
 import sys
-import tempfile
-from pathlib import Path
 
-import pg
 import psycopg
-from pg import databases, one, present, snapshot
+from pg import databases, one, present, snapshot, use_older_postgres
 from world import until, verdict
 
 if sys.argv[1:] != ["control"]:
-    older = Path(os.environ["OLD_PG_CONFIG"])
-    until(older.exists, 0.1, "no older PostgreSQL")
-    # The extension goes into a private copy. The programs have their folder's name built in.
-    copy = tempfile.TemporaryDirectory(prefix="case-")
-    os.chmod(copy.name, 0o755)
-    for folder in "bin", "lib", "share":
-        shutil.copytree(older.parents[1] / folder, Path(copy.name, folder), symlinks=True)
-    config = Path(copy.name, "bin/pg_config")
-    pg.where = lambda what: Path(subprocess.check_output([config, "--" + what], text=True).strip())
-    built_in = bytes(pg.where("sharedir").parent)
-    for program in map(config.with_name, ("pg_config", "initdb", "postgres")):
-        moved = copy.name.encode().ljust(len(built_in), b"/")
-        program.write_bytes(program.read_bytes().replace(built_in, moved))
-    shutil.copy("build/postgres/spanclock.so", pg.where("pkglibdir"))
-    for file in Path("postgres").glob("spanclock*"):
-        shutil.copy(file, pg.where("sharedir") / "extension")
+    use_older_postgres()
 SYNCHRONOUS = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'"
 
 with databases() as (world, server):

@@ -17,7 +17,8 @@ with databases() as (world, server):
     first.connect().execute("CREATE TABLE other AS SELECT generate_series(1, 200000)")
     until(lambda: one(second.connect(), "SELECT to_regclass('other')"), 30, "no table")
     first.crash()
-    commit_and_show(db := second.promote(), 20)
+    with second.earlier_library():  # today's gives no snapshots under version 3 after a promotion
+        commit_and_show(db := second.promote(), 20)
     if sys.argv[1:] == ["control"]:
         db.execute("CHECKPOINT")
     commit_and_show(db, 30)
@@ -30,6 +31,6 @@ with databases() as (world, server):
     backup.start()
     print((backup.data / "backup_label.old").read_text().splitlines()[-1])
     db = backup.connect()
-    db.execute("ALTER EXTENSION spanclock UPDATE")
+    db.execute("ALTER EXTENSION spanclock UPDATE; CALL spanclock.reopen_old_past()")
     again = answer(db, at)
 verdict(again not in (shown, REFUSAL), f"the original showed {shown}, and the copy {again}")

@@ -1,5 +1,5 @@
 """Right: on a server that began as a base backup and has been in use, the update adds one gap,
-reopen_last_promotion removes it, and snapshots go on (docs/postgres.md, "Update"; P5).
+reopen_old_past removes it, and snapshots go on (docs/postgres.md, "Update"; P5).
 Trigger: the application's session has committed under version 3, and stays connected through the
 update. In the control it reconnects after the update."""
 
@@ -26,7 +26,7 @@ with databases() as (world, server):
         app.execute(f"INSERT INTO entries VALUES ({amount})")
         times.append(present(app))
         first.append(answer(app, times[-1]))
-    admin.execute("CALL spanclock.reopen_last_promotion()")
+    admin.execute("CALL spanclock.reopen_old_past()")
     left = one(admin, "SELECT count(*) FROM spanclock.gaps") - gaps
     again = [answer(admin, at) for at in times]
 verdict(

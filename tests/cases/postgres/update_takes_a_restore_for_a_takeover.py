@@ -1,5 +1,5 @@
-"""Right: the update to version 4 keeps the past of a database that never subscribed, and never had
-version 1 or 2 (docs/postgres.md, Update).
+"""Right: after the update, reopen_old_past brings back the past of a database that never subscribed
+(docs/postgres.md, Update).
 Trigger: under version 3, a small database was restored on a server with a higher max_connections,
 and its last number happens to end in 01, as one in a hundred does. In the control it ends in 02."""
 
@@ -23,6 +23,6 @@ with databases() as (world, server):
         db = restore(dump(original.dsn), copy)
         before = answer(db, at)
     db = copy.connect()
-    db.execute("ALTER EXTENSION spanclock UPDATE")
+    db.execute("ALTER EXTENSION spanclock UPDATE; CALL spanclock.reopen_old_past()")
     after = answer(db, at)
 verdict(after != before, f"the original showed {shown}, the copy {before}, and updated, {after}")

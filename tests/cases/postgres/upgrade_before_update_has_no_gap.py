@@ -48,7 +48,7 @@ with pg.databases() as (world, server):
         print("could not set the scene:", upgrade.stdout.decode()[-500:])
         sys.exit(2)
     new.start()
-    new.connect().execute("ALTER EXTENSION spanclock UPDATE")
+    new.connect().execute("ALTER EXTENSION spanclock UPDATE; CALL spanclock.reopen_old_past()")
 
     backup = server("backup", copy_of=new)
     stop(backup)

@@ -1,0 +1,95 @@
+#include "closer.h"
+
+#include <access/xact.h>
+#include <miscadmin.h>
+#include <postmaster/bgworker.h>
+#include <storage/latch.h>
+#include <tcop/tcopprot.h>
+#include <utils/memutils.h>
+#include <utils/syscache.h>
+#include <utils/timestamp.h>
+#include <utils/wait_event.h>
+
+#include "catalogs.h"
+#include "runs.h"
+
+static const long kRoundMs = 1000;
+/* Each visit forks a process, so with many databases a round takes longer instead. */
+static const long kLeastPauseMs = 100;
+
+/* The closer holds this lock for as long as it runs. It belongs to no database. */
+static LOCKTAG closers_lock(void) {
+  LOCKTAG tag = own_lock(kCloserLock, 0, 0);
+  tag.locktag_field1 = InvalidOid;
+  return tag;
+}
+
+static BackgroundWorker worker_for(const char* function, const char* name) {
+  BackgroundWorker worker = {
+      .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+      .bgw_start_time = BgWorkerStart_RecoveryFinished,
+      .bgw_restart_time = BGW_NEVER_RESTART,
+      .bgw_library_name = "$libdir/spanclock"};
+  strlcpy(worker.bgw_function_name, function, BGW_MAXLEN);
+  strlcpy(worker.bgw_name, name, BGW_MAXLEN);
+  return worker;
+}
+
+void ensure_closer(void) {
+  const LOCKTAG tag = closers_lock();
+  if (LockAcquire(&tag, ExclusiveLock, false, true) == LOCKACQUIRE_NOT_AVAIL) return;
+  LockRelease(&tag, ExclusiveLock, false);
+  BackgroundWorker closer = worker_for("run_closer", "spanclock closer");
+  RegisterDynamicBackgroundWorker(&closer, NULL);
+}
+
+static bool exists(Oid database) {
+  MemoryContext outer = CurrentMemoryContext;
+  StartTransactionCommand();
+  const bool is_there = SearchSysCacheExists1(DATABASEOID, ObjectIdGetDatum(database));
+  CommitTransactionCommand();
+  MemoryContextSwitchTo(outer);
+  return is_there;
+}
+
+/* A process can connect only once, and one that stayed would block DROP DATABASE. */
+static void visit(Oid database) {
+  BackgroundWorker visitor = worker_for("close_idle_time", "spanclock visitor");
+  visitor.bgw_main_arg = ObjectIdGetDatum(database);
+  visitor.bgw_notify_pid = MyProcPid;
+  BackgroundWorkerHandle* handle = NULL;
+  if (RegisterDynamicBackgroundWorker(&visitor, &handle)) WaitForBackgroundWorkerShutdown(handle);
+}
+
+static void pause_for(long duration_ms) {
+  const TimestampTz end = TimestampTzPlusMilliseconds(GetCurrentTimestamp(), duration_ms);
+  /* The latch is also set by the news of the last visitor's end. */
+  for (long left_ms = duration_ms; left_ms > 0 && left_ms <= duration_ms;
+       left_ms = TimestampDifferenceMilliseconds(GetCurrentTimestamp(), end)) {
+    WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, left_ms, PG_WAIT_EXTENSION);
+    ResetLatch(MyLatch);
+    CHECK_FOR_INTERRUPTS();
+  }
+}
+
+/* It ends when no database is left to visit. */
+PGDLLEXPORT void run_closer(Datum unused) {
+  pqsignal(SIGTERM, die);
+  BackgroundWorkerUnblockSignals();
+  BackgroundWorkerInitializeConnection(NULL, NULL, 0);
+  const LOCKTAG tag = closers_lock();
+  if (LockAcquire(&tag, ExclusiveLock, true, true) == LOCKACQUIRE_NOT_AVAIL) return;
+  MemoryContext round =
+      AllocSetContextCreate(TopMemoryContext, "spanclock", ALLOCSET_DEFAULT_SIZES);
+  MemoryContextSwitchTo(round);
+  for (const List* databases = NIL; (databases = noted_databases()); MemoryContextReset(round)) {
+    for (int i = 0; i < list_length(databases); ++i) {
+      const Oid database = list_nth_oid(databases, i);
+      pause_for(Max(kRoundMs / list_length(databases), kLeastPauseMs));
+      if (exists(database))
+        visit(database);
+      else
+        remove_note_of(database);
+    }
+  }
+}

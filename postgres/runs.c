@@ -1,0 +1,68 @@
+#include "runs.h"
+
+#include <access/xlog.h>
+#include <fcntl.h>
+#include <fmgr.h>
+#include <miscadmin.h>
+#include <storage/fd.h>
+#include <unistd.h>
+#include <utils/timestamp.h>
+
+#include "tables.h"
+
+static const char* const kTemporaryFiles = "base/" PG_TEMP_FILES_DIR;
+static const char* const kNotes = "base/" PG_TEMP_FILES_DIR "/" PG_TEMP_FILE_PREFIX "_spanclock";
+
+typedef struct {
+  TimestampTz server_start; /* in case the file has outlasted its run */
+  int64 marks_table;        /* in case the extension was dropped and made again */
+  int64 gap_end_ns;
+} Note;
+
+static char* path_of(Oid database) { return psprintf("%s/%u", kNotes, database); }
+
+static bool read_note(Note* note) {
+  const int file = OpenTransientFile(path_of(MyDatabaseId), O_RDONLY);
+  if (file < 0) return false;
+  const bool is_whole = read(file, note, sizeof *note) == sizeof *note;
+  CloseTransientFile(file);
+  return is_whole && note->server_start == PgStartTime &&
+         note->marks_table == find_table(kMarks, NoLock);
+}
+
+bool has_restarted(void) {
+  static Oid noted_for; /* each commit asks */
+  const Oid marks = find_table(kMarks, NoLock);
+  if (marks != noted_for && read_note(&(Note){0})) noted_for = marks;
+  return marks != noted_for;
+}
+
+void note_run(int64 gap_end_ns) {
+  /* A run goes on after one of its processes has crashed, and so may the note. */
+  XLogFlush(XactLastRecEnd);
+  const Note note = {PgStartTime, lock_table(kMarks, NoLock), gap_end_ns};
+  const char* path = path_of(MyDatabaseId);
+  PathNameCreateTemporaryDir(kTemporaryFiles, kNotes);
+  const int file = OpenTransientFile(path, O_WRONLY | O_CREAT);
+  errno = file < 0 ? errno : ENOSPC; /* a short write sets none */
+  if (file < 0 || write(file, &note, sizeof note) != sizeof note || CloseTransientFile(file) != 0)
+    ereport(ERROR, errcode_for_file_access(), errmsg("could not write file \"%s\": %m", path));
+}
+
+List* noted_databases(void) {
+  List* databases = NIL;
+  DIR* folder = AllocateDir(kNotes);
+  for (const struct dirent* file = NULL; (file = ReadDirExtended(folder, kNotes, DEBUG1));)
+    if (OidIsValid(atooid(file->d_name))) databases = lappend_oid(databases, atooid(file->d_name));
+  FreeDir(folder);
+  return databases;
+}
+
+void remove_note_of(Oid database) { unlink(path_of(database)); }
+
+/* For reopen_last_restart. */
+PG_FUNCTION_INFO_V1(sql_downtime_end);
+Datum sql_downtime_end(PG_FUNCTION_ARGS) {
+  Note note = {0};
+  PG_RETURN_INT64(read_note(&note) ? note.gap_end_ns : 0);
+}
