@@ -129,6 +129,28 @@ TEST_F(Remote, ReadsKeepTheirPortButAForkedChildTakesAnother) {
   EXPECT_EQ(ports_seen(), 2);
 }
 
+// Such a seed may show that the others are strays, and its replies to earlier tries go to the
+// parent.
+TEST_F(Remote, AForkedChildGivesASilentSeedAllItsTriesAgain) {
+  const UdpSocket seed = must(UdpSocket::open(Address::v4(0x7f000001, 0)));
+  AgentConfig more = must(load_agent_config(config));
+  more.seeds.push_back(fmt::format("127.0.0.1:{}", seed.local().port));
+  must(write_config(config, more, Sync::none));
+  ReceiveBuffer buffer(64);
+  const spanclk::RemoteClock remote(config);
+  size_t tries = 0;
+  ASSERT_TRUE(eventually([&] {
+    EXPECT_THROW(remote.now(5ms), std::system_error);
+    return (tries += seed.receive(buffer).size()) >= 2;
+  }));
+  const auto read = [&] {
+    expect_truth(remote);
+    return 0;
+  };
+  EXPECT_EQ(Child(read).wait(), 0);
+  EXPECT_GE(seed.receive(buffer).size(), 3);
+}
+
 TEST_F(Remote, ItLeavesADescriptorAloneThatTheProgramHasReused) {
   int lowest_free = 0;
   {
