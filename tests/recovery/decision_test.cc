@@ -186,14 +186,14 @@ TEST(Decide, FollowsTheTable) {
     {"a new cluster", 0s, 1s, {disks_from_init, wall_in_dispute, vouched(Word::never_ran, 0s)},
      begins_at(ClusterTime{} - kCut)},
 
-    {"old disks may have missed a lead", 1h, kWait, {level_two},
-     waits(kOldLead + gain(1h + kWait))},
-    {"it has been waited out", 1h, kWait + kOldLead + 1s, {level_two},
-     begins_at(1h + kWait + kOldLead + 1s)},
-    {"the word doesn't cover it", 1h, 5s, {level_two, no_host}, waits(old_lead_left)},
-    {"trust does", 10s, 5s, {level_two, trust}, begins_at(15s)},
-    {"unless an era was missed", 1h, 5s, {level_two, trust, later_era_shown}, waits(old_lead_left)},
-    {"as the files from init have", 1h, 5s, {level_two, trust, disks_from_init}, waits(kOldLead - 1s)},
+    {"old disks may have missed any lead", 1h, kWait + 1s, {level_two}, "wait"},
+    {"so no wait is long enough", 1h, 1000h, {level_two}, "wait"},
+    {"nor is the word for the hosts alone", 1h, 1000h, {level_two, no_host}, "wait"},
+    {"but their era goes on", 10s, 1s, {level_two, has_time}, "go on"},
+    {"trust covers the disks", 10s, 5s, {level_two, trust}, begins_at(15s)},
+    {"even if few hold a span", 1h, 5s, {level_two, trust, few_carry}, begins_at(1h + 5s)},
+    {"unless an era was missed", 1h, 1000h, {level_two, trust, later_era_shown}, "wait"},
+    {"as the files from init have", 1h, 1000h, {level_two, trust, disks_from_init}, "wait"},
     {"which later disks may have", 1h, 5s, {trust, later_era_shown}, begins_at(1h + 5s)},
 
     {"a lead that nobody knows is not zero", 1h, 5s, {lead_unrecorded, no_host}, waits(old_lead_left)},
@@ -269,8 +269,9 @@ TEST(Decide, NamesTheWeakestWordThatHelps) {
   EXPECT_THAT(remedy(1h, {hosts_clocks_at(1h + 15s)}),
               AllOf(alone, HasSubstr("10 s behind"), HasSubstr("still waits")));
   EXPECT_THAT(remedy(10s, {no_host}), trusting);
-  EXPECT_THAT(remedy(1h, {level_two}), AllOf(trusting, HasSubstr("feature level")));
-  EXPECT_THAT(remedy(1h, {level_two}), HasSubstr("no backup"));
+  EXPECT_THAT(remedy(1h, {level_two}), AllOf(trusting, HasSubstr("no backup")));
+  EXPECT_THAT(remedy(1h, {level_two, later_era_shown}),
+              AllOf(HasSubstr("restore later disks"), Not(HasSubstr("`spanclock"))));
   EXPECT_THAT(remedy(10s, {walls_in_1970, no_host}), Not(HasSubstr("`spanclock")));
   EXPECT_THAT(remedy(10s, {disks_from_init}), alone);
   EXPECT_THAT(remedy(10s, {[](Scene& scene) { scene.stall.cause = Outage::Cause::unfounded; }}),

@@ -132,12 +132,7 @@ class Launch {
       return site.serving > 0 && site.half_width <= view_.roster.settings.refuse;
     };
     if (std::ranges::any_of(summarize_sites(view_), readable)) return {};
-    if (!last_stop_.latest || view_.roster.settings.feature_level >= kDatedErasLevel)
-      return achieved(Recover{word_for_era()});
-    const AdminResult dated = client_.run(Recover{Word::hosts_gone_walls_right}, kLookFor);
-    if (dated) return {};
-    if (dated.error().kind != AdminError::Kind::refused) return tl::unexpected(dated.error().text);
-    return achieved(Recover{Word::hosts_gone});
+    return achieved(Recover{word_for_era()});
   }
 
   // The era begins at the date, and nobody has vouched that the wall clock didn't go back a little.

@@ -14,7 +14,7 @@ enum class Word : uint8_t {
   hosts_right,             // the hosts that still have the time are sound, however few
   never_ran,               // the cluster has never had an era
   // No host survived, and no disk is or ever will be restored, so an era may lead the date. Only
-  // for `cluster up`, once its wall clock has gone back. From kDatedErasLevel.
+  // for `cluster up`, once its wall clock has gone back.
   hosts_gone_no_backups,
   // The same, but nothing shows when the last read was. So the era begins above all that the disks
   // allow, which may be ahead of a right date. Only for `cluster up`, after it was killed.
@@ -25,6 +25,15 @@ inline constexpr Word kLastWord = Word::hosts_gone_undated;
 
 // Whether this word stands in for the wait until no old span can be read.
 constexpr bool ends_old_spans(Word word) { return word != Word::none && word != Word::hosts_right; }
+
+// Whether it also says that the disks have missed no era. Below kDatedErasLevel, an era needs that.
+constexpr bool vouches_for_disks(Word word) {
+  return ends_old_spans(word) && word != Word::hosts_gone;
+}
+
+// What is left to do if such disks have missed one.
+inline constexpr std::string_view kOldDisksMissedAnEra =
+    "restore later disks, since these have missed an era. See \"Old disks\" in docs/upgrades.md";
 
 // How `status` names that command. It never suggests a duration, which only disks could tell it.
 inline constexpr std::string_view kRunDownFor =

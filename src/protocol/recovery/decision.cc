@@ -23,13 +23,22 @@ Duration wait_after(const Era& era, Duration hold) {
   return (era.readable_for() + hold) / 50 * 51 + settling(era);
 }
 
-// How far stamps may have led the date without the disks' knowing. A steerer of 0.4.0 leads it by a
-// whole wait, and can have run since only if the disks are from below the level.
-Duration unknown_lead(const Era& era, const Settings& settings, const EraFloor& floor) {
+// How far stamps may have led the date, where the disks hold an era but not its lead.
+Duration unknown_lead(const Era& era, const EraFloor& floor) {
   const bool unrecorded = floor.era.id != 0 && !floor.lead;
-  return settings.feature_level < kDatedErasLevel || unrecorded
-             ? wait_after(era, kLongestHold) + SavedHorizon::kFarthestAhead
-             : 0ns;
+  return unrecorded ? wait_after(era, kLongestHold) + SavedHorizon::kFarthestAhead : 0ns;
+}
+
+bool era_was_missed(const Stall& stall) {
+  return stall.era.id == 0 || stall.hosts.era > stall.era.id;
+}
+
+// Each era that a release before 0.5.0 began led the date further. Disks from below kDatedErasLevel
+// may have missed any number of those, so no wait makes up for them.
+bool disks_need_vouching(const Settings& settings, const Stall& stall) {
+  return settings.feature_level < kDatedErasLevel &&
+         (!vouches_for_disks(stall.word) ||
+          (stall.word == Word::hosts_gone_walls_right && era_was_missed(stall)));
 }
 
 // While nobody steers, the time follows the oscillators, and it may resume with what they gained on
@@ -51,7 +60,7 @@ class Outlook {
     floor.raise({{}, last.horizon, last.saved_horizon, last.hold});
     hold_ = std::max(floor.hold, hold_for(era_, settings));
     ahead_ = std::clamp(floor.saved_horizon - floor.horizon, 0ns, SavedHorizon::kFarthestAhead);
-    lead_ = unknown_lead(era_, settings, floor);
+    lead_ = unknown_lead(era_, floor);
     newest_ = std::max({floor.horizon, stall.basis, stall.hosts.basis});
     date_ = std::max(stall.wall, stall.carried.value_or(stall.wall) - carried_excess(era_));
     beyond_stored_ = beyond_reads(era_, stall.clocks.stored + LastEra::kRenewal);
@@ -97,8 +106,8 @@ class Outlook {
 
   // Whether the wall clocks can have measured the outage.
   bool can_trust_walls() const {
-    const bool era_missed = stall_->era.id == 0 || stall_->hosts.era > stall_->era.id;
-    return stall_->most_carry && !(era_missed && lead_ > 0ns) && date_was_past(newest_);
+    return stall_->most_carry && !(era_was_missed(*stall_) && lead_ > 0ns) &&
+           date_was_past(newest_);
   }
 
  private:
@@ -215,13 +224,16 @@ Step decide(const Frame& last, const Settings& settings, const Stall& stall) {
 
   const Outlook outlook(last, settings, stall);
   const auto [left, start] = quickest_way(outlook, stall);
-  if (left > 0ns) {
-    const EraAdvice advice{word_needed(outlook),
-                           stall.silent,
-                           settings.feature_level < kDatedErasLevel,
-                           stall.drifted && stall.frames_lost && stall.word == Word::none,
-                           stall.word,
-                           outlook.walls_behind()};
+  const bool old_disks = disks_need_vouching(settings, stall);
+  if (left > 0ns || old_disks) {
+    const EraAdvice advice{
+        .needed = old_disks ? Word::hosts_gone_walls_right : word_needed(outlook),
+        .silent = stall.silent,
+        .old_disks = old_disks,
+        .era_missed = era_was_missed(stall),
+        .may_go_on = stall.drifted && stall.frames_lost && stall.word == Word::none,
+        .given = stall.word,
+        .walls_behind = outlook.walls_behind()};
     const auto wait = wait_in(stall.cause, stall.waited, left, advice);
     return wait ? Step{*wait} : Listen{};
   }

@@ -13,7 +13,8 @@ bool ends_by_an_era(Outage::Cause cause) {
 }
 
 std::string era_remedy(const EraAdvice& advice) {
-  const auto& [needed, silent, old_level, may_go_on, given, walls_behind] = advice;
+  const auto& [needed, silent, old_disks, era_missed, may_go_on, given, walls_behind] = advice;
+  if (old_disks && era_missed) return std::string(kOldDisksMissedAnEra);
   const bool trusting = needed == Word::hosts_gone_walls_right;
   if (ends_old_spans(given) && (!trusting || given == needed)) {
     return "wait: the servers have your word, and no other would help. Set their wall clocks right "
@@ -32,7 +33,7 @@ std::string era_remedy(const EraAdvice& advice) {
       flags,
       trusting ? "that the servers' wall clocks ran true through the outage"
                : "that the servers' wall clocks are right if the disks are old copies",
-      trusting && old_level ? " and their disks are no backup" : "",
+      old_disks ? " and their disks are no backup" : "",
       needed == Word::none
           ? ". The era then still waits for the wall clocks to pass all that could be read, so set "
             "them right if they are behind"
@@ -45,11 +46,10 @@ std::optional<Wait> wait_in(Outage::Cause cause, Duration so_far, Duration left,
                             const EraAdvice& advice) {
   const std::string why(Outage{cause}.why());
   const auto for_an_era = [&](std::string remedy) {
-    if (advice.old_level) {
-      remedy += fmt::format(
-          ". The wait is longer until the feature level is {}, so raise that "
-          "once the time is back",
-          kDatedErasLevel);
+    if (advice.old_disks) {
+      return Wait{fmt::format("{}; no era begins by itself on disks from below feature level {}",
+                              why, kDatedErasLevel),
+                  std::move(remedy), so_far};
     }
     if (advice.walls_behind > 0ns) {
       remedy += fmt::format(
@@ -66,9 +66,10 @@ std::optional<Wait> wait_in(Outage::Cause cause, Duration so_far, Duration left,
     case Outage::Cause::unfounded:
       return for_an_era(
           "start the hosts if the cluster has run before, or else run `spanclock found`, which "
-          "vouches that it never has. If it has, and every host has rebooted since, vouch for that "
-          "with "
-          "`spanclock recover --no-host-survived`");
+          "vouches that it never has. If it has, and every host has rebooted since, " +
+          std::string(advice.old_disks
+                          ? kOldDisksMissedAnEra
+                          : "vouch for that with `spanclock recover --no-host-survived`"));
     case Outage::Cause::time_lost:
       return for_an_era(advice.may_go_on ? fmt::format("to go on in the same era, {}", kRunDownFor)
                                          : era_remedy(advice));

@@ -17,7 +17,8 @@ namespace sc {
 struct EraAdvice {
   Word needed = Word::hosts_gone_walls_right;  // the weakest that begins one at once, if any does
   std::vector<std::string> silent;             // the members that it must cover
-  bool old_level = false;                      // the wait is longer, below kDatedErasLevel
+  bool old_disks = false;                      // from below kDatedErasLevel, and not vouched for
+  bool era_missed = false;                     // by the disks
   bool may_go_on = false;                      // in the same era, on the word that nobody steered
   Word given = Word::none;
   Duration walls_behind{};  // the servers', behind other clocks

@@ -119,7 +119,7 @@ void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& war
                     "`spanclock settings set --feature-level {0}`",
                     *levels.begin()));
     if (view.roster.settings.feature_level < kDatedErasLevel)
-      warnings.back() += "; until then, the wait for a new era is twice as long";
+      warnings.back() += "; until then, no era begins without an operator";
   }
 }
 
