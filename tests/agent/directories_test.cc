@@ -18,24 +18,5 @@ TEST(Directories, PassTheNarrowestPath) {
   EXPECT_TRUE(healthy(world.run(1s)));
 }
 
-TEST(Directories, ComeFromServersOfRelease040AndPassANarrowPathAfterTheirUpgrade) {
-  World world;
-  world.add_servers("a", 3);
-  for (FakeServer& server : world.servers) server.of_040 = true;
-  world.add_hosts("a", 5);
-  world.run(1s);
-  EXPECT_TRUE(healthy(world.run(1s)));
-
-  world.add_servers("a", 3);
-  for (FakeServer& server : world.servers) {
-    server.of_040 = false;
-    server.largest_request = kLargestDatagram;
-  }
-  world.run(2s);
-  for (size_t n = 0; n < 3; ++n) world.servers[n].up = false;
-  world.run(2s);
-  EXPECT_TRUE(healthy(world.run(1s)));
-}
-
 }  // namespace
 }  // namespace sc::test

@@ -266,12 +266,6 @@ void World::answer(const Packet& request, Duration arrived) {
   if (response.sighting) server.sightings.push_back(*response.sighting);
   if (response.reply.empty()) return;
   Packet reply{request.host, request.server, {response.reply.begin(), response.reply.end()}};
-  if (server.of_040 && request.bytes.size() < kDirectoryPacketOf040) {
-    const HostKeys keys = setup(0, {})->keys;
-    HostReply bare = open_reply(reply.bytes, keys).value();
-    bare.directory.reset();
-    reply.bytes = seal(Channel::host_reply, keys.cluster, keys.ring.front(), encode(bare), keys.id);
-  }
   if (on_reply) on_reply(reply);
   if (random_.fraction() >= loss) deliver(reply, flight(reply, 1 - outbound));
 }

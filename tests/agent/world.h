@@ -23,7 +23,6 @@ struct FakeServer {
   bool has_time = true;
   bool is_member = true;
   bool anchor = false;
-  bool of_040 = false;  // it knows only that release's request for a directory
   size_t largest_request = kLargestReceived;  // that the path to it carries
   bool wants_handback = false;
   Outage outage;
