@@ -132,12 +132,20 @@ TEST(View, AScopeCountsOnlyTimeThatIsItsOwn) {
 TEST(View, FollowsAnUpgradeToItsLastStep) {
   ClusterView view = two_sites();
   for (auto& [id, status] : view.statuses) {
-    status.version = "0.3.0";
+    status.version = "0.8.0";
     status.feature_level = kFeatureLevel + 1;
     EXPECT_THAT(summarize_warnings(view),
                 ElementsAre(HasSubstr(id == view.statuses.rbegin()->first ? "--feature-level"
                                                                           : "different versions")));
   }
+}
+
+TEST(View, NamesTheServersThatThisReleaseIgnores) {
+  ClusterView view = two_sites();
+  view.statuses[id_of("e1")].version = "0.6.0";
+  EXPECT_FALSE(outdated_servers_warning(view));
+  view.statuses[id_of("e1")].version = "0.5.0";
+  EXPECT_THAT(summarize_warnings(view), testing::Contains(HasSubstr("before 0.6.0, which are e1;")));
 }
 
 TEST(View, WarnsOfALeadOnlyIfEveryServerSeesOne) {

@@ -79,8 +79,9 @@ class World {
   Bytes signed_as(Channel channel, ByteView body) const {
     if (channel <= Channel::host_reply)
       return seal(channel, keys_.cluster, host_keys_.ring[0], body, host_keys_.id);
-    return seal(channel, keys_.cluster,
-                (channel == Channel::server ? keys_.server : keys_.admin)[0], body);
+    if (channel != Channel::server) return seal(channel, keys_.cluster, keys_.admin[0], body);
+    const quorum::PathMark mark{.hallmark = hallmark_of(keys_.server[0])};
+    return seal(channel, keys_.cluster, keys_.server[0], body, std::bit_cast<uint64_t>(mark));
   }
 
  private:

@@ -51,10 +51,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const auto packet = table.respond(
         seal(Channel::fleet_request, keys.cluster, keys.admin[0], encode(FleetRequest{.ask = ask})),
         now);
-    const auto* verdicts = std::get_if<AskVerdicts>(&ask);
-    const bool of_040 = verdicts != nullptr && verdicts->hosts.size() > kMostAskedHosts;
-    check(packet && packet->size() <= (of_040 ? kLargestReceived : kLargestDatagram),
-          "a request gets one datagram");
+    check(packet && packet->size() <= kLargestDatagram, "a request gets one datagram");
     const auto opened = open_sealed(*packet, Channel::fleet_reply, keys.cluster, keys.admin);
     const auto reply = opened ? decode<FleetReply>(opened->body) : std::nullopt;
     check(reply.has_value(), "a reply decodes");

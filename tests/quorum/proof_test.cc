@@ -49,12 +49,5 @@ TEST(Proof, IsNotGivenByAPausedSteererToServersThatRestarted) {
   EXPECT_EQ(world.history.lossy_epochs(), 1);
 }
 
-TEST(Proof, OfTheLastReleaseIsThatItKeepsNoWatch) {
-  quorum::VoteReply vote;
-  EXPECT_TRUE(vote.is_proven());
-  vote.watch.emplace();
-  EXPECT_FALSE(vote.is_proven());
-}
-
 }  // namespace
 }  // namespace sc::test

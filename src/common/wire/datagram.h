@@ -12,7 +12,7 @@ namespace sc {
 inline constexpr size_t kSmallestMtu = 1000;
 // What that leaves after the headers of IPv6 and UDP.
 inline constexpr size_t kLargestDatagram = kSmallestMtu - 48;
-// Release 0.4.0 sends up to this.
+// Release 0.6.0 sends up to this below feature level 3, and so does the library of 0.4.0.
 inline constexpr size_t kLargestReceived = 1232;
 
 // Routers choose among parallel paths by a hash of the ports, so a server sends from this many.

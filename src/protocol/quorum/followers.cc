@@ -15,7 +15,6 @@ constexpr Duration kHandbacksTake = 2s;
 // Up to so many datagrams, or followers, the steerer sends each follower the payload itself.
 constexpr size_t kMostDatagrams = 256;
 constexpr size_t kFewFollowers = 16;
-constexpr uint32_t kSpreadLevel = 2;
 // Beyond that it sends so many copies, which reach the largest roster in two hops.
 constexpr size_t kCopies = kMostServers / kMostOnward;
 
@@ -76,8 +75,7 @@ void Followers::broadcast(const Heartbeat& heartbeat, const Packed& whole) {
   const LocalTime now = context_->now;
   const size_t followers = membership.seats().size() - 1;
   std::optional<Packed> brief;
-  if (followers > kFewFollowers && followers * whole.datagrams.size() > kMostDatagrams &&
-      membership.configuration().settings.feature_level >= kSpreadLevel) {
+  if (followers > kFewFollowers && followers * whole.datagrams.size() > kMostDatagrams) {
     Heartbeat without = heartbeat;
     without.spread = digest_of(std::exchange(without.head.payload, {}));
     brief.emplace(std::move(without));

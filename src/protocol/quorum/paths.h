@@ -16,8 +16,7 @@
 
 namespace sc::quorum {
 
-// On the servers' channel it takes the place of `Header::host_key`, which release 0.4.0 leaves 0
-// and ignores.
+// On the servers' channel it takes the place of `Header::host_key`.
 struct PathMark {
   uint16_t control_port = 0;  // the sender's, where it listens; 0: there is no mark
   uint16_t taken = 0;         // a bit for this datagram's path

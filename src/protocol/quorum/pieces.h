@@ -18,7 +18,6 @@ Digest digest_of(ByteView bytes);
 // Leaves a datagram 152 bytes for its header, its MAC and the message around the piece.
 inline constexpr uint32_t kPieceSize = 800;
 inline constexpr uint32_t kLargestReceivedPiece = 1024;
-// Release 0.4.0 accepts 160, and the largest roster that it can hold takes 154.
 inline constexpr uint32_t kMostPieces = 208;
 
 struct Piece {
@@ -53,7 +52,6 @@ class Assembly {
 // Enough for the largest payload, though each of its datagrams also repeats the rest of the
 // message.
 inline constexpr uint32_t kMostFragments = 160;
-inline constexpr uint32_t kMostFragmentsFor040 = 72;  // that release accepts no more
 
 // A piece that is sent unasked. It names its value, so that pieces from several attempts add up.
 struct Fragment {
@@ -66,8 +64,7 @@ struct Fragment {
   bool valid() const { return piece.count <= kMostFragments; }
 };
 
-// Release 0.4.0 knows only the first. Nothing marks the second but that the digest, which is always
-// of the plain value, doesn't match.
+// Nothing marks the second but that the digest, which is always of the plain value, doesn't match.
 enum class Form : uint8_t { plain, compressed };
 
 // Each encodes to `room` bytes at most. A value that compression doesn't shorten stays plain.

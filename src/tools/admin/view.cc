@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "common/base/vectors.h"
+#include "common/base/version.h"
 #include "protocol/quorum/waits.h"
 #include "protocol/quorum/word.h"
 #include "tools/admin/cuts.h"
@@ -111,6 +112,7 @@ void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& war
     warnings.push_back(
         fmt::format("servers run different versions: {}", fmt::join(versions, ", ")));
   }
+  if (auto outdated = outdated_servers_warning(view)) warnings.push_back(std::move(*outdated));
   if (keys_differ) warnings.emplace_back("servers are at different steps of a rotation of keys");
   if (view.statuses.size() == view.roster.members.size() && !levels.empty() &&
       *levels.begin() > view.roster.settings.feature_level) {
@@ -397,6 +399,20 @@ std::vector<std::string> source_warnings(const Roster& roster) {
 }
 
 // A wall clock that is behind shows a lead that isn't there, so the least counts.
+std::optional<std::string> outdated_servers_warning(const ClusterView& view) {
+  std::vector<std::string> names;
+  for (const Member& member : view.roster.members) {
+    const auto status = view.statuses.find(member.id());
+    if (status != view.statuses.end() && is_before(status->second.version, kOldestPeerRelease))
+      names.push_back(member.name);
+  }
+  if (names.empty()) return std::nullopt;
+  return fmt::format(
+      "servers of this release ignore those from before {0}, which are {1}; upgrade every server "
+      "to {0} first",
+      kOldestPeerRelease, fmt::join(names, ", "));
+}
+
 std::optional<std::string> lead_warning(const ClusterView& view) {
   std::optional<Duration> lead;
   for (const auto& [id, status] : view.statuses) {

@@ -108,6 +108,8 @@ std::vector<std::string> summarize_warnings(const ClusterView& view);
 const char* name_of(Standing standing);
 const char* name_of(Scope scope);
 
+// Nothing unless a member runs a release that this one doesn't run beside.
+std::optional<std::string> outdated_servers_warning(const ClusterView& view);
 // Nothing while stamps read as the date.
 std::optional<std::string> lead_warning(const ClusterView& view);
 

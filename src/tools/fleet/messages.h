@@ -102,7 +102,6 @@ struct HostPage {
 };
 
 inline constexpr size_t kMostAskedHosts = 64;
-inline constexpr size_t kMostAskedHostsOf040 = 80;
 
 // Answered with `Verdicts`, in the same order.
 struct AskVerdicts {
@@ -115,7 +114,7 @@ struct AskVerdicts {
   bool retire = false;  // an operator has them forgotten, so remember that for servers that miss it
 
   void fields(auto& visit) { visit(hosts, forget, later(ticket, retire)); }
-  bool valid() const { return hosts.size() <= kMostAskedHostsOf040; }
+  bool valid() const { return hosts.size() <= kMostAskedHosts; }
   // Tickets count nanoseconds. In their life, no host can come back and fall silent again.
   bool is_valid_at(uint64_t newest_ticket) const {
     constexpr uint64_t kLife = Duration{10s}.count();
@@ -140,8 +139,7 @@ struct Verdicts {
 
 // Answered with `Spreads`.
 struct AskSpreads {
-  // For the sites with the lowest ids from this one on, and not those with the most hosts. Servers
-  // before 0.6.0 ignore it.
+  // For the sites with the lowest ids from this one on, and not those with the most hosts.
   std::optional<SiteId> first;
 
   void fields(auto& visit) { visit(later(first)); }
