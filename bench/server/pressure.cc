@@ -228,10 +228,12 @@ Traffic host_traffic(const ServerKeys& keys, SiteId site, size_t count, int scop
     const HostCard card{.id = id,
                         .name = fmt::format("host-{:06}", id),
                         .site = "site",
-                        .version = "0.5.0",
+                        .version = "0.7.0",
                         .run = 1,
                         .serial = 1};
-    requests[id] = seal_request({.nonce = id, .host = id, .site = site, .card = card}, hosts[id]);
+    requests[id] = seal_request(
+        {.nonce = id, .host = id, .site = site, .card = card, .attendance = Attendance{}},
+        hosts[id]);
   }
   return {std::move(requests), ReplyJudge(std::move(hosts), scopes)};
 }

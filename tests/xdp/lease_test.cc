@@ -142,6 +142,22 @@ TEST_F(Leasing, DirectoriesAndLongCardsAreLeftToTheServer) {
   EXPECT_FALSE(answer(lease(), seal_request({.present = PresentTime{}}, host_keys())).empty());
 }
 
+TEST_F(Leasing, TheKernelTellsAnOldAgentAsTheServerDoes) {
+  for (unsigned parts = 0; parts < 64; ++parts) {
+    for (const size_t name : {0, 1, 9}) {
+      HostRequest asking{.host = parts & 1, .site = parts & 2};
+      if ((parts & 4) != 0) asking.card = {.name = std::string(name, 'x'), .site = "a", .run = 1};
+      if ((parts & 8) != 0) asking.present.emplace();
+      if ((parts & 16) != 0) asking.searching_ms = 1;
+      if ((parts & 32) != 0) asking.attendance.emplace();
+      const Bytes packet = seal_request(asking, host_keys());
+      EXPECT_EQ(is_of_old_agent(packet.data(), packet.data() + packet.size()) != 0,
+                asking.is_of_old_agent())
+          << parts;
+    }
+  }
+}
+
 TEST_F(Leasing, AnAlteredRequestGetsNoReplyOrTheSameOne) {
   const Lease held = lease();
   const Bytes reply = answer(held, request);

@@ -100,6 +100,30 @@ SC_INLINE int has_pass(const struct Lease* lease, const __u8* request, struct Ta
   return ((pass.low ^ words[kPassWord]) | (pass.high ^ words[kPassWord + 1])) == 0;
 }
 
+// 0 past the end. It serves for flags, and for counts, of which none in such a request exceeds 255.
+SC_INLINE __u32 byte_at(const __u8* request, __u32 at, const __u8* end) {
+  const __u8* byte = request + at;
+  return byte + 1 <= end ? *byte : 0;
+}
+
+// As `HostRequest::is_of_old_agent`. Such a request has a pass, but ends before the attendance.
+SC_INLINE int is_of_old_agent(const __u8* request, const __u8* end) {
+  enum { kHostAt = 30, kSiteAt = 38, kCardAt = 231 };
+  enum { kCount = 2, kCardId = 8, kCardNumbers = 11, kPresent = 24, kRateAndTrip = 12 };
+  enum { kCardStrings = 3, kLaterOfOldAgent = 8 };
+  if (*(const Packed64*)(request + kHostAt) == 0 || *(const Packed64*)(request + kSiteAt) == 0)
+    return 0;
+  __u32 at = kCardAt + 1;
+  if (request[kCardAt]) {
+    at += kCardId;
+    for (int n = 0; n < kCardStrings; ++n) at += kCount + byte_at(request, at, end);
+    at += kCardNumbers;
+    at += kCount + byte_at(request, at, end);
+  }
+  at += 1 + (byte_at(request, at, end) ? kPresent : 0) + kRateAndTrip;
+  return byte_at(request, at, end) <= kLaterOfOldAgent;
+}
+
 SC_INLINE int lease_covers(const struct Lease* lease, __u64 now_ns) {
   return now_ns >= lease->after_ns && now_ns - lease->before_ns < kLeaseNs;
 }

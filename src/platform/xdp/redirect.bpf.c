@@ -157,6 +157,7 @@ SC_INLINE int answer(struct Leases* own, struct ethhdr* ethernet, const __u8* en
     return XDP_PASS;
   }
   __u8* packet = (__u8*)(udp + 1);
+  if (is_of_old_agent(packet, end)) return XDP_PASS;
   const int has_card = packet[8 * kPassWord - 1] != 0;
   if ((has_card && !keep(own, ethernet, is_v4)) || !reply_under(lease, now_ns, packet))
     return XDP_PASS;

@@ -18,8 +18,7 @@
 
 namespace sc {
 
-// Every host in reach asks again within this time, even if it loses a round. An agent of 0.4.0
-// knows no longest silence, and may take two of its polls.
+// Every host in reach asks again within this time, even if it loses a round.
 inline constexpr Duration kHostsReturnIn = 3s;
 static_assert(kLongestSilence + kLongestFirstRetry < kHostsReturnIn);
 // Twice the longest poll period that a host may set.

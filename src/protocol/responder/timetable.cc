@@ -30,7 +30,7 @@ void Timetable::on_request(const HostRequest& request, bool local) {
     ++seen_.others;
     return;
   }
-  // An agent of 0.4.0 doesn't say, but keeps to any pace of up to 2 s on average.
+  // A sender that doesn't say is taken to keep to any pace of up to 2 s.
   const Duration kept = std::min<Duration>(period_, 2s);
   const Attendance said = request.attendance.value_or(
       Attendance{.waited_us = static_cast<uint32_t>(kept / kRequestsPerPeriod / 1us),

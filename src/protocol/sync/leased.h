@@ -4,8 +4,8 @@
 // is slow there, so neither of its two MACs runs over a whole packet.
 //
 // A request that any current reply would satisfy has a *pass* in its padding: the MAC of its header
-// and nonce. The kernel checks that, and decodes nothing else. If the byte before the pass is 1,
-// the request has a card, and the kernel keeps a copy for the server.
+// and nonce. The kernel checks that, and that no agent of 0.4.0 is asking. If the byte before the
+// pass is 1, the request has a card, and the kernel keeps a copy for the server.
 //
 // A leased reply has kTimePacket bytes:
 //

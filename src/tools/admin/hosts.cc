@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/vectors.h"
+#include "common/base/version.h"
 #include "tools/admin/oscillators.h"
 
 namespace sc {
@@ -132,6 +133,15 @@ std::vector<std::string> host_warnings(const Census& census, const ClusterView& 
     warnings.push_back(fmt::format("{}: {} host(s), {}{}; see `spanclock hosts`",
                                    kTroubleNames.at(n), count,
                                    count > kNamedHosts ? "such as " : "", fmt::join(named, ", ")));
+  }
+  const auto is_unserved = [](const HostRecord& host) {
+    return is_before(host.last.card.version, kOldestServedAgent);
+  };
+  if (const auto old = std::ranges::find_if(census.hosts, is_unserved); old != census.hosts.end()) {
+    warnings.push_back(fmt::format(
+        "servers of this release give no time to agents from before {}, such as that of {}; "
+        "upgrade them",
+        kOldestServedAgent, old->last.card.name));
   }
   return warnings;
 }
