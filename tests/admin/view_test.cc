@@ -145,7 +145,8 @@ TEST(View, NamesTheServersThatThisReleaseIgnores) {
   view.statuses[id_of("e1")].version = "0.6.0";
   EXPECT_FALSE(outdated_servers_warning(view));
   view.statuses[id_of("e1")].version = "0.5.0";
-  EXPECT_THAT(summarize_warnings(view), testing::Contains(HasSubstr("before 0.6.0, which are e1;")));
+  EXPECT_THAT(summarize_warnings(view),
+              testing::Contains(HasSubstr("before 0.6.0, which are e1;")));
 }
 
 TEST(View, WarnsOfALeadOnlyIfEveryServerSeesOne) {

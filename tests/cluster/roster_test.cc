@@ -13,7 +13,7 @@ Duration floor_between(const Place& a, const Place& b, uint32_t level = kFoundin
   return Settings{.places = {a, b}, .feature_level = level}.floor(id_of(a.site), id_of(b.site));
 }
 
-TEST(Floor, IsTheStraightLineWhileServersOf040MayRun) {
+TEST(Floor, IsTheStraightLineInARosterFromBelowLevelThree) {
   // The equatorial diameter is 12,756,274 m, and the polar one 12,713,504.6 m.
   EXPECT_EQ(floor_between({"a", 0, 0, 0}, {"b", 0, 180'000'000, 0}, 2), 42'550'346ns);
   EXPECT_EQ(floor_between({"a", 90'000'000, 0, 0}, {"b", -90'000'000, 0, 0}, 2), 42'407'683ns);
@@ -113,13 +113,13 @@ TEST(Unmasked, RaisingTheLevelWritesDownWhatItImpliedAndNoOtherChangeDoes) {
 }
 
 TEST(Unmasked, NoSiteBecomesSoBelowTheLevel) {
-  const auto raise = testing::HasSubstr("--feature-level 2");
+  const auto raise = testing::HasSubstr("--feature-level 3");
   const Roster old = at_level(1);
   EXPECT_THAT(objection(old, remove_first), raise);
   EXPECT_THAT(objection(old, [](Roster& r) { r.members.push_back(roster_of(4, 4).members[3]); }),
               raise);
   EXPECT_THAT(objection(old, [](Roster& r) { r.settings.unmasked_sites = {"x1"}; }), raise);
-  EXPECT_EQ(objection(old, [](Roster& r) { r.members = roster_of(4, 2).members; }), "");
+  EXPECT_THAT(objection(old, [](Roster& r) { r.members = roster_of(4, 2).members; }), raise);
 }
 
 TEST(Unmasked, OnlyARosterThatGivesNoTimeMayChangeIntoAnotherSuch) {
@@ -140,16 +140,6 @@ TEST(Validate, LetsAChangeKeepAConflictOfAddressesButAddNone) {
   after.members.insert(after.members.begin(), before.members.back());
   after.members.front().name = "s5";
   EXPECT_FALSE(validate_change(before, after));
-}
-
-TEST(Unmasked, BelowTheLevelASiteMayBeLeftOnlyToAServerThatIsSilent) {
-  Roster before{1, {.feature_level = 1}};
-  for (const uint32_t n : {1, 2})
-    before.members.push_back({std::to_string(n), "a", Address::v4(n, 7340), Address::v4(n, 7340)});
-  Roster after = before;
-  after.members.pop_back();
-  EXPECT_FALSE(validate_change(before, after, {id_of("2")}));
-  EXPECT_TRUE(validate_change(before, after, {id_of("1"), id_of("2")}));
 }
 
 TEST(Validate, NamesTheFault) {

@@ -119,18 +119,19 @@ TEST(Change, CanUndoATakeoverTimeThatIsShorterThanTheNetwork) {
   EXPECT_TRUE(world.run_until([&] { return world.takeovers() > 0; }));
 }
 
-class AtLevelOne : public World {
+class AtLevel : public World {
  public:
-  AtLevelOne() : World({.members = 3}) {
+  explicit AtLevel(uint32_t level) : World({.members = 3}) {
     Roster roster = *quorum(0).roster();
-    roster.settings.feature_level = 1;
+    roster.settings.feature_level = level;
     for (Index n = 0; n < size(); ++n) {
       power_off(n);
       (*this)[n].disk = founding_record(keys.cluster, roster, 1);
       start(n);
     }
     EXPECT_TRUE(calm_down());
-    raising = asks_for(*this, 0, Settings{}, quorum(0).roster()->version);
+    raising =
+        asks_for(*this, 0, Settings{.feature_level = kFeatureLevel}, quorum(0).roster()->version);
   }
   Outcome raise() { return std::get<Outcome>(call(*this, steerer().value(), raising)); }
 
@@ -138,13 +139,20 @@ class AtLevelOne : public World {
 };
 
 TEST(FeatureLevel, DoesNotRisePastAServerThatHasOnlyJustStopped) {
-  AtLevelOne world;
+  AtLevel world(kFoundingLevel);
   world.kill(world.followers().back());
   EXPECT_THAT(world.raise(), kRefused);
 }
 
+TEST(FeatureLevel, RisesToThatOfANewClusterThoughAServerIsDown) {
+  AtLevel world(1);
+  world.kill(world.followers().back());
+  world.run(2s);
+  EXPECT_THAT(change(world, world.steerer().value(), Settings{}), kDone);
+}
+
 TEST(FeatureLevel, DoesNotRiseToDatedErasOnDisksThatNoFrameHasBorneOut) {
-  AtLevelOne world;
+  AtLevel world(1);
   world.proposing = false;
   for (Index n = 0; n < world.size(); ++n) world.reboot(n);
   ASSERT_TRUE(world.calm_down());
@@ -156,7 +164,7 @@ TEST(FeatureLevel, DoesNotRiseToDatedErasOnDisksThatNoFrameHasBorneOut) {
 }
 
 TEST(FeatureLevel, DoesNotRiseByALateCopyOfARefusedRequest) {
-  AtLevelOne world;
+  AtLevel world(kFoundingLevel);
   const Index away = world.followers().back();
   world.kill(away);
   world.run(2s);
@@ -166,8 +174,8 @@ TEST(FeatureLevel, DoesNotRiseByALateCopyOfARefusedRequest) {
   EXPECT_THAT(world.raise(), kRefused);
   ASSERT_THAT(transfer(world, world.steerer().value(), away), kDone);
   EXPECT_THAT(world.raise(), kStale);
-  EXPECT_EQ(world.quorum(away).roster()->settings.feature_level, 1);
-  EXPECT_THAT(change(world, away, Settings{}), kDone);
+  EXPECT_EQ(world.quorum(away).roster()->settings.feature_level, kFoundingLevel);
+  EXPECT_THAT(change(world, away, Settings{.feature_level = kFeatureLevel}), kDone);
 }
 
 TEST(Change, FromBeforeTheDisksWentBackIsStale) {

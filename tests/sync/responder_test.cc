@@ -45,6 +45,18 @@ TEST_F(Responding, GivesNoTimeFromAnotherOscillator) {
   EXPECT_EQ(ask({}).offer, Offer::no_time);
 }
 
+TEST_F(Responding, GivesAnAgentOf040NoTimeButTakesNoteOfItsSpan) {
+  service.times[Scope::site] = service.times.cluster();
+  service.own_scopes = service.wants_handback = true;
+  HostRequest request{.host = 1, .site = service.site};
+  EXPECT_FALSE(ask(request).gives_time());
+  EXPECT_EQ(ask(request).times[Scope::site].id, 0);
+  EXPECT_TRUE(respond(seal_request(request, host_keys())).handback);
+  EXPECT_TRUE(ask({.site = service.site}).gives_time()) << "a remote read";
+  request.attendance.emplace();
+  EXPECT_TRUE(ask(request).gives_time());
+}
+
 TEST_F(Responding, DropsARequestThatItsHostHasGivenUpOn) {
   EXPECT_FALSE(respond(seal_request({}, host_keys()), 100ms).reply.empty());
   EXPECT_TRUE(respond(seal_request({}, host_keys()), 200ms).reply.empty());

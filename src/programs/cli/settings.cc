@@ -94,11 +94,6 @@ void check_new_names(const Roster& wanted, const Roster& before) {
 
 // A misspelt site would stay unmasked in silence.
 void check_withdrawals(const std::vector<std::string>& withdrawn, const Roster& roster) {
-  if (!withdrawn.empty() && roster.settings.feature_level < kDeclaredSitesLevel) {
-    stop(ExitCode::bad_input,
-         "below feature level {} every site of one server is unmasked; raise the level first",
-         kDeclaredSitesLevel);
-  }
   for (const std::string& site : withdrawn) {
     if (!has(roster.settings.unmasked_sites, site) && roster.members_in(id_of(site)) == 0)
       stop(ExitCode::bad_input, "no site is named '{}'; {}", site,

@@ -13,7 +13,7 @@ namespace {
 constexpr double kLightMetresPerNs = 0.299792458;
 // 16 km under sea level at the poles, and more elsewhere. No sea floor or borehole is 13 km deep.
 constexpr double kDeepSphereRadius = 6'340'000;
-// Release 0.4.0 knows only the chord, and all servers must get the same floor from one roster.
+// In a roster from below this level, coordinates stand for the chord alone.
 constexpr uint32_t kArcFloorsLevel = 3;
 
 using Point = std::array<double, 3>;

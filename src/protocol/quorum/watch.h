@@ -23,6 +23,7 @@ inline constexpr Duration kHostsReturnIn = 3s;
 static_assert(kLongestSilence + kLongestFirstRetry < kHostsReturnIn);
 // Twice the longest poll period that a host may set.
 inline constexpr Duration kLongestSearchRound = 2min;
+// Servers also listen for two of the longest polls that they know of.
 inline Duration hosts_return_in(Duration poll) { return std::max(kHostsReturnIn, 2 * poll); }
 
 // One exchange with a host bounds its time from both sides, however long the packets took.
