@@ -1,2 +1,2 @@
-spanclock_test(formats spanclock_server_daemon spanclock_cli spanclock_test_support)
+spanclock_test(formats spanclock_server_daemon spanclock_agent_daemon spanclock_cli spanclock_test_support)
 target_compile_definitions(formats_test PRIVATE SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}")

@@ -106,9 +106,46 @@ def take_used(samples: Path, stack: contextlib.ExitStack) -> None:
         shutil.copy(file, used)
 
 
+def take_kept(samples: Path, stack: contextlib.ExitStack) -> None:
+    folder = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster"
+    memory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+    sites = {"s1": "east", "s2": "west", "s3": "north"}
+    page, kept = memory / "page", samples / "kept"
+
+    def start(program: str, config: str, *options: str | Path) -> None:
+        node = subprocess.Popen([BIN / program, "--config", folder / config, *options])
+        stack.callback(stack.enter_context(node).kill)
+
+    # Loopback beats the floor, so s1 and s2 disprove it.
+    spanclock("init", "--dir", folder, "--feature-level=4", "--floor=east,west,5",
+              *(f"--unmasked-site={site}" for site in sites.values()),
+              *(f"--server={name},{site},{address(name)}" for name, site in sites.items()))
+    for name in sites:
+        start("spanclock-server", f"servers/{name}/server.toml", "--note-dir", memory)
+    spanclock("found", "--config", folder / "admin.toml")
+    start("spanclock-agent", "hosts/east/agent.toml", "--page", page,
+          "--data-dir", folder / "agent")
+    time.sleep(10)
+    kept.mkdir()
+    for hour in (1, 2):
+        stamps = [json.loads(spanclock("now", "--json", "--page", page)) for _ in range(2)]
+        (kept / f"ledger-{hour}.jsonl").write_text("".join(
+            json.dumps({"host": "h1", "earliest_ns": stamp["earliest_ns"],
+                        "latest_ns": stamp["latest_ns"]}) + "\n" for stamp in stamps))
+        with contextlib.chdir(kept):  # a report names its files
+            report = spanclock("order", "--json", f"ledger-{hour}.jsonl")
+        (kept / f"report-{hour}.json").write_text(report)
+    (kept / "doubtful.jsonl").write_text(spanclock("doubtful", "--host", "h1", "--page", page))
+    (kept / "status.json").write_text(
+        spanclock("status", "--json", "--config", folder / "admin.toml"))
+    shutil.copy(next(folder.glob("agent/*.reach")), kept / "agent.reach")
+    shutil.copy(folder / "servers/s1/data/state", kept / "disproofs.state")
+    shutil.copy(folder / "servers/s3/data/state", kept / "votes.state")
+
+
 if __name__ == "__main__":
     release = Path(__file__).parent / spanclock("--version").split()[1]
-    for sample, take in (("ran", take_init_and_ran), ("used", take_used)):
+    for sample, take in (("ran", take_init_and_ran), ("used", take_used), ("kept", take_kept)):
         if not (release / sample).exists():
             with contextlib.ExitStack() as cleanup:
                 take(release, cleanup)

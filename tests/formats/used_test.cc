@@ -46,7 +46,8 @@ TEST_P(Used, WhatCommandsHaveSeenIsKept) {
   EXPECT_EQ(seen.latest.branch, status_.at("era")) << "both are the first epoch";
 }
 
-INSTANTIATE_TEST_SUITE_P(Samples, Used, testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0"));
+INSTANTIATE_TEST_SUITE_P(Samples, Used,
+                         testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"));
 
 }  // namespace
 }  // namespace sc::test
