@@ -77,8 +77,9 @@ def lint(extent: Extent) -> list[Check]:
 
 def upgrades() -> list[Check]:
     runs = {"stored": ["stored", "build"]}
-    for old, level in (("0.5.0", "3"), ("0.4.0", "3"), ("0.4.0", "4")):
-        runs[f"from-{old}-to-level-{level}"] = ["rolling", f"build-ci/{old}/build", "build", level]
+    for level in ("3", "4"):
+        runs[f"at-level-{level}"] = ["rolling", "build-ci/0.6.0/build", "build", level,
+                                     "build-ci/0.4.0/build"]
     return [Check(f"upgrade/{name}", shell_function("upgrade", 4, *words), 4, realtime=True)
             for name, words in runs.items()]
 

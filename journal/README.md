@@ -24,7 +24,7 @@ none](two-sources-or-none.md) and [what broke as it grew](bottlenecks-in-order.m
 | reads | [the read path](read-path.md), [delayed time](delayed-time.md), [ids](ids.md), [one state for all copies](one-state-for-all-copies.md), [one queue for waits](one-queue-for-waits.md), [the light cone](the-light-cone.md), [floors along the arc](floors-along-the-arc.md), [estimating commit waits](estimating-commit-waits.md) |
 | UTC | [an interval for it](utc.md), [clocks behind chronyd](clocks-behind-chronyd.md), [evidence of UTC](evidence-of-utc.md) |
 | the server process | [threads](server-threads.md), [control port queues](control-port-lanes.md), [reply batching](reply-batching.md), [AF_XDP](af-xdp.md), [leased replies](leased-replies.md), [nothing on the side](nothing-on-the-side.md), [files and interfaces that fail](files-and-interfaces-that-fail.md), [one table of resets](one-table-of-resets.md) |
-| formats | [formats that grow](formats-that-grow.md), [frames in fragments](frames-in-fragments.md), [growing the page](growing-the-page.md), [one release beside this one](one-release-beside-this-one.md) |
+| formats | [formats that grow](formats-that-grow.md), [frames in fragments](frames-in-fragments.md), [growing the page](growing-the-page.md), [one release beside this one](one-release-beside-this-one.md), [only beside 0.6.0](only-beside-0.6.0.md) |
 | tools and integrations | [administration](administration.md), [a local cluster](local-cluster.md), [the fleet](a-view-of-the-fleet.md), [what is not seen](what-is-not-seen.md), [ClockBound and NTP](feeds.md), [Kubernetes](kubernetes.md), [the expected half-width](expected-half-width.md), [ClockBound 3's segment](clockbound-shm1.md), [packages that carry the library](packages-that-carry-the-library.md) |
 | ledgers | [checking one](checking-a-ledger.md), [serial and real order](serial-and-real-order.md), [input that was not read](input-that-was-not-read.md), [auditing a day](auditing-a-day.md), [watermarks](watermarks.md), [a fake clock](a-fake-clock.md) |
 | PostgreSQL | [snapshots](snapshots-in-postgres.md), [DDL and replication](postgres-ddl-and-replication.md), [copies of a database](copies-of-a-database.md), [gaps for restarts and old pasts](gaps-for-restarts-and-old-pasts.md), [early release](early-release-in-postgres.md), [ATTACH takes the lock](attach-takes-the-lock.md) |

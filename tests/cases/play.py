@@ -42,7 +42,8 @@ def environment() -> dict[str, str]:
         "OLD_PG_CONFIG": "old-postgres/bin/pg_config",
         "PYTHON312": "python312/bin/python3.12",
         "PYTHON39": "python39/bin/python3.9",
-        "LAST_RELEASE": "../0.4.0",
+        "LAST_RELEASE": "../0.6.0",
+        "RELEASE_0_4_0": "../0.4.0",
     }
     return {
         **os.environ,

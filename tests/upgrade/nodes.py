@@ -133,14 +133,17 @@ class Nodes:
             eventually(lambda: re.search("synced|unmasked", self.log(host)), f"{host} has synced")
 
     @contextlib.contextmanager
-    def reading(self, this: Path, old: Path, reads: Reads, region: str) -> Iterator[None]:
+    def reading(self, this: Path, old: Path, oldest: Path, reads: Reads,
+                region: str) -> Iterator[None]:
         """A program built against the old release reads with each library, on every host and
-        remotely. One that is built against this release reads beside it."""
+        remotely. Those built against this release and the oldest read beside it."""
         old_program = build_reader(old, self.folder / "old_reader")
         stays, relinked, rebuilt = ((old_program, old), (old_program, this),
                                     (this.parent / "tests/upgrade_reader", this))
+        aged = build_reader(oldest, self.folder / "oldest_reader"), oldest
         jobs = [("cluster", reader, "remote", self.folder / "hosts/a/agent.toml")
-                for reader in (stays, relinked)]
+                for reader in (stays, relinked, aged)]
+        jobs.append(("cluster", aged, "page", self.hosts["h1"]["page"]))
         for host in self.hosts.values():
             jobs += [("cluster", reader, "page", host["page"]) for reader in (stays, rebuilt)]
             jobs += [(host["site"], stays, "site", host["page"]),

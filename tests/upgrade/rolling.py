@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""rolling.py OLD_BUILD BUILD LEVEL: upgrades and rolls back one node at a time, under load, and
-ends at that feature level."""
+"""rolling.py OLD_BUILD BUILD LEVEL OLDEST_BUILD: upgrades and rolls back one node at a time, under
+load, at that feature level. A program that was built against the oldest reads throughout."""
 
-import re
 import shutil
 import subprocess
 import sys
@@ -10,18 +9,17 @@ import time
 from pathlib import Path
 
 from live import expect
-from nodes import (Nodes, Reads, eventually, expect_kept, expect_refusal, judge, laid_out,
-                   raise_level)
+from nodes import Nodes, Reads, eventually, expect_kept, judge, laid_out, raise_level
 from utc_reference import stand_in_for_chronyd
 
 OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
 LEVEL = int(sys.argv[3])
+OLDEST = Path(sys.argv[4]).resolve() / "bin"
 OWN_SCOPES_LEVEL = 4
-DISK_WITH_VOTES = b"SPANDISK" + (4).to_bytes(4, "little")
 REGION = "north"
 
 
-def give_a_history(nodes: Nodes) -> None:
+def give_a_history(nodes: Nodes, sites_of_one: list[str]) -> None:
     """Leaves site c with one server. The floor of 0.1 µs is true: loopback takes 0.25."""
     stand_in_for_chronyd(nodes.folder / "servers/s1/server.toml")
     nodes.start(OLD, *nodes.servers, *nodes.hosts)
@@ -31,6 +29,9 @@ def give_a_history(nodes: Nodes) -> None:
         nodes.remove(OLD, "s6")
     nodes.ask(OLD, "settings", "set", "--poll-ms", "10", "--region", f"{REGION},a,b,c",
               "--floor", "a,b,0.0001", "--floor", "a,c,0.0001", "--utc-references", "s1")
+    if LEVEL == OWN_SCOPES_LEVEL:
+        nodes.await_health(OLD)
+        raise_level(nodes, OLD, sites_of_one)
     for name, host in nodes.hosts.items():
         for option in ("--utc", f"--scope={REGION}", "--scope=site"):
             eventually(lambda: run(OLD, "now", option, "--page", host["page"]),
@@ -76,56 +77,23 @@ def roll(nodes: Nodes, release: Path, names: list[str]) -> None:
 
 def change_while_mixed(nodes: Nodes) -> None:
     """Each release steers a change that the other's command asks for."""
-    offered = {member["feature_level"] for member in nodes.ask(THIS, "status")["members"]}
     for steerer, asker, poll_ms in (("s1", OLD, 12), ("s3", THIS, 10)):
         nodes.ask(asker, "steer", "transfer", steerer)
         nodes.ask(asker, "settings", "set", "--poll-ms", str(poll_ms))
         for release in (OLD, THIS):
             expect(nodes.ask(release, "settings", "show")["host_poll_ns"] == poll_ms * 10**6,
                    "both releases show the change")
-        if len(offered) > 1:
-            expect_refusal(nodes, THIS, "upgrade it first",
-                           "settings", "set", "--feature-level", str(min(offered) + 1))
-
-
-def roll_back_too_late(nodes: Nodes, name: str, lone_in: str | None) -> None:
-    state = nodes.folder / "servers" / name / "data/state"
-    # A voter's disk has a later format than that release reads. Its scopes are healthy as soon as
-    # a majority have saved their votes, which this server need not be among.
-    eventually(lambda: state.read_bytes().startswith(DISK_WITH_VOTES), f"{name} saves its votes")
-    nodes.stop(name)
-    notes = list(Path(nodes.manifest["runtime_dir"]).rglob(f"*-{name}.note"))
-    by_format, by_level = "run the release that wrote it", "upgrade this server"
-    # The note names the level if the server stopped while it was saving a change.
-    for kept, remedy, then_lost in (("its disk and note", f"{by_format}|{by_level}", notes),
-                                    ("its disk", by_format, [state]),
-                                    ("nothing", by_level, [state, *notes])):
-        before = state.exists() and state.read_bytes()
-        nodes.start(OLD, name)
-        eventually(lambda: re.search(remedy, nodes.admin(THIS, "status").stdout),
-                   f"a server of the old release that kept {kept} says why it waits")
-        expect(nodes.admin(THIS, "status", "--check").returncode == 4, "the check fails")
-        nodes.stop(name)
-        expect(not before or state.read_bytes() == before, "it leaves the disk alone")
-        for file in then_lost:
-            file.unlink(missing_ok=True)
-    nodes.start(THIS, name)
-    if lone_in:  # the site's only server has lost its time, and has too few hosts to trust
-        eventually(lambda: f"--site {lone_in} --trust-hosts" in nodes.admin(THIS, "status").stdout,
-                   "`status` names the command for that site")
-        nodes.ask(THIS, "recover", "--site", lone_in, "--trust-hosts", "--yes")
-    nodes.await_health(THIS)
 
 
 def upgrade(servers: int, sites_of_one: list[str]) -> None:
     reads: Reads = {}
     with laid_out(OLD, servers, sites=3) as nodes:
-        give_a_history(nodes)
+        give_a_history(nodes, sites_of_one)
         logs = nodes.folder / "servers/s1/data/utc"
         old_stamp, old_utc = archive_a_stamp(nodes, logs)
         first = ["s1", "h1", "s2", "h3"]
         others = [name for name in nodes.servers | nodes.hosts if name not in first]
-        with nodes.reading(THIS, OLD, reads, REGION):
+        with nodes.reading(THIS, OLD, OLDEST, reads, REGION):
             roll(nodes, THIS, first)
             change_while_mixed(nodes)
             before = nodes.ask(OLD, "status")
@@ -133,18 +101,15 @@ def upgrade(servers: int, sites_of_one: list[str]) -> None:
             roll(nodes, OLD, first + others)
             roll(nodes, THIS, others + first)
             expect_kept(before, nodes.ask(THIS, "status"))
-            if before["settings"]["feature_level"] < LEVEL:
-                raise_level(nodes, THIS, sites_of_one, LEVEL)
-                expect_refusal(nodes, OLD, "upgrade it", "settings", "set", "--poll-ms", "20")
-            if LEVEL == OWN_SCOPES_LEVEL:
-                roll_back_too_late(nodes, "s2", "b" if "b" in sites_of_one else None)
+            if LEVEL < OWN_SCOPES_LEVEL:
+                raise_level(nodes, THIS, sites_of_one)
             new_stamp = str(nodes.stamp(THIS))
         expect(nodes.ask(THIS, "status")["era"] == before["era"], "the era goes on")
         expect(run(THIS, "utc", "convert", "--log", nodes.folder / "archive", old_stamp) == old_utc,
                "an archived log gives the same UTC as before")
         eventually(lambda: run(THIS, "utc", "convert", "--log", logs, old_stamp, new_stamp),
                    "the log that both releases wrote covers the stamps of both")
-    print(f"sites of one server {sites_of_one}, to level {LEVEL}: {judge(reads)}")
+    print(f"sites of one server {sites_of_one}, at level {LEVEL}: {judge(reads)}")
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from live import expect
 from nodes import Nodes, eventually, expect_kept, expect_refusal, nodes_in, raise_level
@@ -68,13 +69,17 @@ def go_on(release: Path) -> None:
                    "it asks whether a host has survived")
         expect_kept(before, nodes.ask(THIS, "status"))
         recover = "recover", "--no-host-survived", "--trust-wall-clocks", "--yes"
+        if before["settings"].get("feature_level", 1) < 3:
+            (wait,) = nodes.ask(THIS, "status")["waits"]
+            expect(not wait.get("left_ns") and "--trust-wall-clocks" in wait["remedy"],
+                   "it counts down to no era, and names the word")
+            expect_refusal(nodes, THIS, "add --trust-wall-clocks",
+                           "recover", "--no-host-survived", "--yes")
+        nodes.ask(THIS, *recover)
         if release.name == "0.1.0":  # whose disks don't say how the wall clocks stood
-            expect_refusal(nodes, THIS, "can't measure the outage", *recover)
             (wait,) = nodes.ask(THIS, "status")["waits"]
             expect(0 < wait["left_ns"] < 3600e9, "it counts down to a new era")
             nodes.ask(THIS, "recover", "--down-for", "2h", "--yes")
-        else:
-            nodes.ask(THIS, *recover)
         nodes.await_health(THIS)
         after = nodes.ask(THIS, "status")
         expect_kept(before, after)
@@ -89,6 +94,17 @@ def convert(used: Path) -> None:
     expect(now | then["utc"] == now, f"the log gives {then['utc']} as it did, and not {now}")
 
 
+def audit(kept: Path) -> None:
+    def order(*arguments: str | Path) -> Any:
+        return json.loads(subprocess.check_output([THIS / "spanclock", "order", "--json",
+                                                   *arguments]))
+
+    joined = order("--join", *sorted(kept.glob("report-*.json")))
+    expect(joined["events"] == 4 and joined["verdict"] == "proved", f"reports join, not: {joined}")
+    listed = order(kept / "ledger-1.jsonl", "--doubtful", kept / "doubtful.jsonl")
+    expect(listed["verdict"] == "proved", f"the list clears its host's events, not: {listed}")
+
+
 if __name__ == "__main__":
     # The samples fix the servers' addresses and keys, so two runs on one network would meet.
     if sys.argv[2:] != ["inside"]:
@@ -100,4 +116,6 @@ if __name__ == "__main__":
         go_on(samples)
         if samples.name != "0.1.0":  # which had no UTC
             convert(samples / "used")
+        if (samples / "kept").exists():
+            audit(samples / "kept")
         print(f"What {samples.name} stored has opened")

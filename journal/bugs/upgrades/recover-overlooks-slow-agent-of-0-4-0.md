@@ -1,6 +1,6 @@
 # `recover --no-host-survived` overlooks a slow agent of 0.4.0
 
-Open. The model that listed 0.5.0's known bugs has it as K41. It is what [an earlier fix](../recover/recover-overlooks-slow-host.md) left.
+The model that listed 0.5.0's known bugs has it as K41. It is what [an earlier fix](../recover/recover-overlooks-slow-host.md) left.
 
 **Cause.** Such an agent is silent for its whole poll, of up to a minute. Disks from before its first card don't know to listen for that long.
 
@@ -13,4 +13,8 @@ But the agent slows down again 2 s after the last such reply. With the servers o
 - Feature level 3 can't be the mark, since 0.5.0 serves those agents at that level, and an upgrade would cut them off.
 - So it takes a new setting. Each upgraded cluster would wait two minutes at every word until its operator gave that, and a new cluster couldn't run beside 0.4.0.
 
-**Test.** The case of this name is expected to fail.
+**Fix, in 0.7.0.** Servers [give such agents no time](../../only-beside-0.6.0.md), and `status` names them. It costs one comparison for each request.
+
+**Left.** A span that the agent got from a server of 0.6.0 can be read for 17 minutes more. No server that has rebooted can know of it, so a false word in that time may still be taken.
+
+**Tests.** The case of this name, `Responding.GivesAnAgentOf040NoTimeButTakesNoteOfItsSpan` and `Leasing.TheKernelTellsAnOldAgentAsTheServerDoes`.

@@ -1,9 +1,11 @@
 """Right: no era begins ahead of the date, and one server's bad clock is outvoted if all answer
-(C59, C20, docs/safety.md). Release 0.5.0 is right (argument `0.5.0`).
-Trigger: under 0.5.0, the steerer's wall clock is a day slow, which harms nothing. The new release
-is installed. All machines lose power and boot into it, with all wall clocks right and their own
-disks. No operator acts. refuse_ms is 3, to shorten the wait. In the control no clock is slow."""
+(C59, C20, docs/safety.md).
+Trigger: under the last release, the steerer's wall clock is a day slow, which harms nothing. This
+release is installed. All machines lose power and boot into it, with all wall clocks right and their
+own disks. No operator acts. refuse_ms is 3, to shorten the wait.
+In the control no clock is slow."""
 
+import os
 import sys
 import time
 from pathlib import Path
@@ -22,7 +24,7 @@ with World() as w:
             w.host(h, "east")
         return until(lambda: w.now("h1"), 90, "h1 doesn't read")[0] / 1e9 - time.time()
 
-    w.bin = Path("build-ci/0.5.0/build/bin").resolve()
+    w.bin = Path(os.environ["LAST_RELEASE"], "build/bin")
     w.software_clocks()
     w.init(dict.fromkeys(S, "east"), "--refuse-ms", 3)
     power_on()
@@ -32,7 +34,6 @@ with World() as w:
     w.healthy()
     w.power_off(*S, *H)
     w.jump(bad, wall=SLOW)
-    if "0.5.0" not in sys.argv:
-        w.bin = BIN
+    w.bin = BIN
     lead = power_on()
     verdict(lead > 5, f"the new era's stamps lead the date by {lead:.0f} s")

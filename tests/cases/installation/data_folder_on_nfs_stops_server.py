@@ -1,4 +1,4 @@
-"""Right: a server is upgraded from 0.4.0 on the same files (O25).
+"""Right: a server is upgraded from 0.6.0 on the same files (O25).
 Trigger: its data folder is on NFS and its group may read it, as on every volume of the chart. No
 NFS is mounted: a preloaded library gives flock(2)'s rule for NFS, that an exclusive lock on a file
 needs it open for writing. Locks on folders stay local there. The control's folder has mode 0700."""
@@ -47,4 +47,4 @@ with World() as w:
     time.sleep(3)
     code = w.procs["s3"].poll()
     said = (w.dir / "s3.log").read_text().splitlines()[-1]
-    verdict(code is not None, f"0.4.0 ran; the upgraded server's exit code is {code}: {said}")
+    verdict(code is not None, f"0.6.0 ran; the upgraded server's exit code is {code}: {said}")

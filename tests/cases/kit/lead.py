@@ -29,7 +29,7 @@ def lead(w):
 def upgraded_cluster_and_backup(w) -> bytes:
     """Ends with every machine off, and gives s1's backup from step 5 of the upgrade."""
     signal.alarm(290)
-    w.bin = Path(os.environ["LAST_RELEASE"]) / "build/bin"
+    w.bin = Path(os.environ["RELEASE_0_4_0"], "build/bin")
     w.software_clocks()
     w.init(dict.fromkeys(S, "east"), *(["--refuse-ms", 3] if REAL_TIME else []))
     w.start(*S)
@@ -45,15 +45,16 @@ def upgraded_cluster_and_backup(w) -> bytes:
         sys.exit(2)
 
     w.healthy()
-    w.bin = BIN
-    for name in S:
-        w.kill(name)
-        w.argv[name][0] = BIN / "spanclock-server"
-        w.start(name)
-        w.healthy()
-    w.kill(*H)
-    start_hosts(w)
-    must(w.admin("settings", "set", "--feature-level", 3), "raising the level")
+    for release in (Path(os.environ["LAST_RELEASE"], "build/bin"), BIN):
+        w.bin = release
+        for name in S:
+            w.kill(name)
+            w.argv[name][0] = release / "spanclock-server"
+            w.start(name)
+            w.healthy()
+        w.kill(*H)
+        start_hosts(w)
+        must(w.admin("settings", "set", "--feature-level", 3), "raising the level")
     time.sleep(2)
     backup = w.state("s1").read_bytes()
     print(f"at the backup, stamps lead the date by {lead(w):.0f} s", flush=True)

@@ -1,4 +1,4 @@
-"""Servers of 0.4.0 that come back as strays, beside readers of this release."""
+"""Servers of 0.6.0 that come back as strays, beside readers of this release."""
 
 import ctypes
 import os

@@ -1,5 +1,5 @@
 """Right: "with one server down, an upgrade, a rollback or a restart waits" (docs/kubernetes.md).
-Trigger: the chart of 0.4.0 was upgraded to this one. While the node of clock-east-0 is drained,
+Trigger: the chart of 0.6.0 was upgraded to this one. While the node of clock-east-0 is drained,
 `helm rollback` goes back to the first revision. The control restarts the pods instead. All pods
 have this release's image. See kube.py for what it needs."""
 

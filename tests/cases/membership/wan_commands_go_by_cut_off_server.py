@@ -1,5 +1,5 @@
 """Right: while a majority runs, changes are confirmed and kept, and `status` shows the last one
-(O5, O8), also in the middle of an upgrade from 0.4.0 (docs/upgrades.md).
+(O5, O8), also in the middle of an upgrade from 0.6.0 (docs/upgrades.md).
 Trigger: the operator reaches the servers at their `wan_address`. s1 has been upgraded, and has
 steered for a while. Then it is cut off from s2 and s3, but not from the operator. In the control
 the servers have no `wan_address`."""

@@ -2,12 +2,10 @@
 stamps never go back (B1).
 Trigger: all servers reboot just after the poll of a host with poll_ms = 15000 in its own
 agent.toml, and the operator gives that word at once. The control leaves that key out."""
-import os
 import sys
 import time
-from pathlib import Path
 
-from world import BIN, World, disorder, until, verdict
+from world import World, disorder, until, verdict
 
 S = ["s1", "s2", "s3"]
 with World() as w:
@@ -19,10 +17,7 @@ with World() as w:
     config = w.dir / "prod/hosts/east/agent.toml"
     if sys.argv[1:] != ["control"]:
         config.write_text(config.read_text() + "poll_ms = 15000\n")
-    if "old-agent" in sys.argv:
-        w.bin = Path(os.environ["LAST_RELEASE"], "build/bin")
     w.host("h1", "east")
-    w.bin = BIN
     until(lambda: w.now("h1"), 15, "the host doesn't read")
     time.sleep(4)
     w.power_off(*S)

@@ -1,10 +1,8 @@
 """Right: without a key, a replayed packet causes no change (S2), and a refused command has done
 nothing (O2).
-Trigger: `settings set --feature-level 3` is refused (exit 1) while a server is down. It comes back,
-and ONE datagram of the refused command comes again; the level then rises, which ends all rolling
-back (O25, O26). `control` leaves that out."""
-import os
-import shutil
+Trigger: `settings set --feature-level 4` is refused (exit 1) while a server is down. It comes back,
+and ONE datagram of the refused command comes again; the level then rises, which can't be
+undone (O26). `control` leaves that out."""
 import socket
 import subprocess as sp
 from time import sleep
@@ -12,24 +10,12 @@ from time import sleep
 from net import B, Net, sys, until, verdict
 
 with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
-    shutil.rmtree(n.D / "c")  # a cluster that the last release laid out is at level 2
-    sp.run(
-        [
-            os.environ["LAST_RELEASE"] + "/build/bin/spanclock",
-            "init",
-            "--dir",
-            n.D / "c",
-            *[w for s in n.core for w in ("--server", f"{s},a,{n.addr(s)}")],
-        ],
-        check=True,
-        capture_output=True,
-    )
     n.up()
 
     def level():
         return n.status()["settings"]["feature_level"]
 
-    until(lambda: level() == 2, 1, "not at level 2")
+    until(lambda: level() == 3, 1, "not at level 3")
     n.kill("a3")
     sleep(2)
     tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
@@ -41,7 +27,7 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
             "settings",
             "set",
             "--feature-level",
-            "3",
+            "4",
             "--config",
             n.D / "c/admin.toml",
         ],
@@ -58,5 +44,5 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
         )
     sleep(2)
     verdict(
-        level() != 2, f"the command exited 1 (refused); 17 s later the feature level is {level()}"
+        level() != 3, f"the command exited 1 (refused); 17 s later the feature level is {level()}"
     )

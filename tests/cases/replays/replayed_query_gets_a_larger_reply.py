@@ -4,6 +4,7 @@ Trigger: the datagrams of `status` and `hosts` are sent again from another addre
 their MACs are spoilt first."""
 
 import socket
+import os
 import subprocess
 import sys
 
@@ -31,7 +32,7 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as net:
     )
     until(lambda: len({request[1] for request, _ in requests}) == 2, 1, "no requests were seen")
     gain = max(reply_size(request, to) / len(request) for request, to in requests)
-    old = ["build-ci/0.5.0/build/bin/spanclock", "hosts", "--all", "--config"]
+    old = [os.environ["LAST_RELEASE"] + "/build/bin/spanclock", "hosts", "--all", "--config"]
     listed = subprocess.run([*old, net.D / "c/admin.toml"], capture_output=True, text=True).stdout
     verdict(
         gain > 1 or listed.count("\n") < 4,

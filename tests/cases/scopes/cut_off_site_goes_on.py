@@ -1,6 +1,6 @@
 """Right: all that programs use goes on in the scope of a site that is cut off, also once cluster
 time is refused there and its servers have rebooted: reads, ids, commit waits, the queue, remote
-reads, PostgreSQL, a new host, doubtful windows, and what the commands say. Release 0.4.0's agent
+reads, PostgreSQL, a new host, doubtful windows, and what the commands say. Release 0.6.0's agent
 goes on too, for as long as the servers have a seat.
 Trigger: the site is cut off from the majority. The control has no cut."""
 
@@ -130,7 +130,7 @@ with World(relayed=True) as world, installed(world) as postgres:
     db = postgres("db", host="h").ledger(scope="site")
     until(lambda: control or not succeeds("now"), 30, "cluster time is never refused")
     began = raw()
-    works = {"0.4.0's agent": narrow("old")}
+    works = {"0.6.0's agent": narrow("old")}
     for server in INSIDE:
         world.power_off(server)
         world.start(server)

@@ -1,6 +1,6 @@
 """Right: `recover` goes on with the cluster's members that answer (docs/runbook.md, O11), and
 servers are called strays only "if no member answers" (docs/commands.md).
-Trigger: s1 died under 0.4.0, was replaced, and is switched on and recovered. Then the cluster
+Trigger: s1 died under 0.6.0, was replaced, and is switched on and recovered. Then the cluster
 loses its majority, while s4 runs and answers. In the control the stray is off by then."""
 
 import json

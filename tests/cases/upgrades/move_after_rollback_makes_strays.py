@@ -1,6 +1,6 @@
 """Right: servers may all move at once (docs/runbook.md), also after a rollback, and
 commands then go on (O5).
-Trigger: an upgraded server has steered, and a change was noted. It goes back to 0.4.0, and
+Trigger: an upgraded server has steered, and a change was noted. It goes back to 0.6.0, and
 then all move. In the control they restart in place."""
 
 import os

@@ -1,7 +1,7 @@
 """Right: servers may all move at once (docs/runbook.md), also in the middle of an upgrade, and
 commands then go on (O5).
 Trigger: an upgraded server has steered, and a change was noted. Then all move, and a server of
-0.4.0 steers. In the control they restart in place."""
+0.6.0 steers. In the control they restart in place."""
 
 import os
 import sys

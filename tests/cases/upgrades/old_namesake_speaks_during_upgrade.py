@@ -1,8 +1,8 @@
 """Right: an upgrade goes on once `status --check` exits 0 (docs/upgrades.md), which it does on a
 healthy cluster (O7). A stray doesn't speak for the member of its name
 (journal/bugs/strays/namesake-hides-the-member.md).
-Trigger: s1 of a cluster of 0.4.0 died, and a new machine with this release took its name. The old
-machine, still a seed, is switched on again while a server of 0.4.0 steers. In the control the new
+Trigger: s1 of a cluster of 0.6.0 died, and a new machine with this release took its name. The old
+machine, still a seed, is switched on again while a server of 0.6.0 steers. In the control the new
 one is called s4."""
 
 import collections

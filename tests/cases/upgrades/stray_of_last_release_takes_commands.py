@@ -1,6 +1,6 @@
 """Right: a change that exits 0 is on the disks of the cluster's majority (O8, B5), and commands
 know strays by admin.toml.latest (docs/commands.md).
-Trigger: s1 died under 0.4.0, so it was never upgraded. The others were, and all three were
+Trigger: s1 died under 0.6.0, so it was never upgraded. The others were, and all three were
 replaced. s1, still a seed, is switched on again and someone recovers it. The cluster runs and
 answers throughout. In the control s1 has this release."""
 

@@ -1,8 +1,8 @@
 """Right: neighbouring releases run together, so servers can be upgraded one at a time
 (docs/upgrades.md), and healthy hosts stay under 5 ms in each scope meanwhile (B2, C6).
 
-Trigger: `frame_ms` is 2000, and the first of two sites is upgraded from 0.4.0. There is no fault.
-The control restarts the same servers on 0.4.0.
+Trigger: `frame_ms` is 2000, and the first of two sites is upgraded from 0.6.0. There is no fault.
+The control restarts the same servers on 0.6.0.
 """
 
 import os

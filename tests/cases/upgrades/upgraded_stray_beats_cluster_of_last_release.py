@@ -1,7 +1,7 @@
 """Right: commands go by the cluster that steers, not by a removed server (O5, O7), also after a
-rollback to 0.4.0 (docs/upgrades.md).
+rollback to 0.6.0 (docs/upgrades.md).
 Trigger: s1 is upgraded and steers, which a second operator sees. It dies, and the first operator
-replaces all three servers with machines that run 0.4.0. The second operator adds those to the
+replaces all three servers with machines that run 0.6.0. The second operator adds those to the
 seeds. s1 is switched on again. In the control it stays off."""
 
 import json

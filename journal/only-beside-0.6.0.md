@@ -1,0 +1,44 @@
+# Running only beside 0.6.0
+
+**Problem.** Two known wrong answers came from 0.4.0, and both had been argued to have no fix while it was supported:
+[its slow agents](bugs/upgrades/recover-overlooks-slow-agent-of-0-4-0.md), and [backups that missed its eras](bugs/upgrades/backup-misses-eras-of-last-release.md).
+Dropping support in the manual would have left both. So whatever this release no longer allows for, it has to shut out.
+
+## Who is shut out, and how it is known
+
+| who | sign | why that sign |
+| --- | --- | --- |
+| a server from before 0.6.0 | Its datagrams have no hallmark. | It is in the signed header of every one. A dropped datagram is a cut, which every argument already covers. |
+| an agent of 0.4.0 | Its request names a machine and a site, and has no attendance. | Its version is only on a card, which its first request lacks. The lab's flood names no site, and so costs a server what it did. |
+
+Such an agent still gets a reply, with no time in it. Its own span then still counts against an operator's word, and its card lets `status` name it.
+
+**Wrong guess: the responder is the only place.** Under XDP the kernel answers any request that has a pass, and decoded nothing else.
+
+| option | outcome |
+| --- | --- |
+| Require a ticket in the kernel. | A ticket lies in `draw`, which 0.4.0 fills with random bits. |
+| Change the pass. | Agents of 0.6.0 would all fall to the slow path in the middle of an upgrade. |
+| Grant no lease while an old agent has been heard. | The kernel answers its first requests before the server hears of it, and one stray host would slow a whole site. |
+| **Find the count of the request's later fields.** | Taken. It is one load for most requests, and six with a card. A test compares it with the decoder on 192 shapes. |
+
+Remote reads with the library of 0.4.0 are still answered. They keep no span, so they don't bear on `recover`, and the manual promises that programs go on reading.
+
+## Disks from below level 3
+
+| option | outcome |
+| --- | --- |
+| Refuse the file, as a study proposed. | Stored data must open. A running cluster at level 2 would also lose its servers one by one. |
+| Let `--no-host-survived` vouch for it. | Under 0.6.0 that word is true of a backup too, and then waits 18 minutes more. A script that gives it would have become less safe. |
+| A new word. | A server of 0.6.0 rejects an unknown one, and it would be an eighth. |
+| **`--trust-wall-clocks`.** | Taken. At those levels it already said that the disks are no backup. It is refused if a host or `admin.toml.seen` shows a missed era. |
+| Raise the level unasked. | Not built. It would change the floors from coordinates with nobody's knowledge. |
+
+The price: a backup from below level 3 that has missed an era is useless, and a cluster that stays at level 2 needs an operator after each power cut.
+
+## What was kept
+
+A roster of level 1 or 2 still means what it did: sites of one server are unmasked at level 1, and floors are chords. Servers of 0.6.0 read it so, and all must agree.
+The three checks of what each level may be changed to became one: level 1 takes nothing but a rise.
+An agent still doubts the byte that a server of 0.4.0 sets for another reason, since a stray of that release may be switched on at any time.
+Servers still listen for two of the longest polls that they know of, which also covers most spans that an old agent holds from before the upgrade.
