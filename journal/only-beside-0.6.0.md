@@ -12,6 +12,7 @@ Dropping support in the manual would have left both. So whatever this release no
 | an agent of 0.4.0 | Its request names a machine and a site, and has no attendance. | Its version is only on a card, which its first request lacks. The lab's flood names no site, and so costs a server what it did. |
 
 Such an agent still gets a reply, with no time in it. Its own span then still counts against an operator's word, and its card lets `status` name it.
+I thought that enough, but the case showed that an agent sends no card before its first sync. So servers also log its address, once a minute.
 
 **Wrong guess: the responder is the only place.** Under XDP the kernel answers any request that has a pass, and decoded nothing else.
 

@@ -13,7 +13,7 @@ But the agent slows down again 2 s after the last such reply. With the servers o
 - Feature level 3 can't be the mark, since 0.5.0 serves those agents at that level, and an upgrade would cut them off.
 - So it takes a new setting. Each upgraded cluster would wait two minutes at every word until its operator gave that, and a new cluster couldn't run beside 0.4.0.
 
-**Fix, in 0.7.0.** Servers [give such agents no time](../../only-beside-0.6.0.md), and `status` names them. It costs one comparison for each request.
+**Fix, in 0.7.0.** Servers [give such agents no time](../../only-beside-0.6.0.md), and name them in the log. It costs one comparison for each request.
 
 **Left.** A span that the agent got from a server of 0.6.0 can be read for 17 minutes more. No server that has rebooted can know of it, so a false word in that time may still be taken.
 

@@ -1,5 +1,7 @@
 #include "programs/server_daemon/reply_thread.h"
 
+#include "common/base/version.h"
+#include "platform/os/log.h"
 #include "platform/os/threads.h"
 
 namespace sc {
@@ -127,6 +129,14 @@ void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue, const 
   }
 }
 
+// One that has never had the time sends no card, so `status` can't name it.
+void ReplyThread::warn_of_old_agent(const Address& host) {
+  if (Stopwatch::now() < next_warning_) return;
+  next_warning_ = Stopwatch::now() + 1min;
+  log(Level::warning, "the agent at {} is from before {}, and so gets no time; upgrade it",
+      host.text(), kOldestServedAgent);
+}
+
 void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue, const UdpSocket& socket,
                          const Briefing& briefing) {
   const auto now = clock_.now(briefing.baseline);
@@ -147,6 +157,7 @@ void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue, const
     const auto key = key_of(response.reply);
     if (key && key != last_key_ && used_keys_.push(*key)) last_key_ = key;
     pass_on(std::move(response.sighting), request.from);
+    if (response.to_old_agent) warn_of_old_agent(request.from);
     if (response.reply.empty()) continue;
     if (!queue) {
       sendings[count++] = {request.from, response.reply, request.to};

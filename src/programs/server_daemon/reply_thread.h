@@ -80,6 +80,7 @@ class ReplyThread {
   void serve(std::span<const Received> batch, XdpQueue* queue, const UdpSocket& socket);
   void answer(std::span<const Received> group, XdpQueue* queue, const UdpSocket& socket,
               const Briefing& briefing);
+  void warn_of_old_agent(const Address& host);
   void pass_on(std::optional<Sighting>&& sighting, const Address& from);
   // Nothing, unless the kernel should answer for the next moment.
   std::optional<Lease> new_lease(const Lessor& lessor);
@@ -105,6 +106,7 @@ class ReplyThread {
   std::array<ReplyBuffer, kLargestGroup> replies_{};
   ReplyCounts counts_;
   std::optional<HostKeyName> last_key_;  // passed on in this load period
+  std::chrono::steady_clock::time_point next_warning_;
   bool crowded_ = false;
 
   std::thread thread_;

@@ -1,5 +1,5 @@
 """Right: `recover --no-host-survived` begins no era while a host in reach can still read (O12). So
-an agent of 0.4.0, which may be silent for long, gets no time, and `status` says so.
+an agent of 0.4.0, which may be silent for long, gets no time, and the servers' logs say so.
 Trigger: such an agent has poll_ms = 15000. If it reads, all servers reboot on old disks just after
 its poll, and the operator gives that word at once. In the control the agent is of this release."""
 
@@ -25,12 +25,12 @@ with World() as w:
     w.bin = BIN
 
     def is_named() -> bool:
-        return "give no time to agents" in w.admin("status").stdout
+        return any("gets no time" in (w.dir / f"{name}.log").read_text() for name in S)
 
     until(lambda: w.now("h1") or is_named(), 15, "the host neither reads nor is named")
     time.sleep(4)
     if not w.now("h1"):
-        verdict(w.reads, f"`status` names the agent, which has given {len(w.reads)} reads")
+        verdict(w.reads, f"a server names the agent, which has given {len(w.reads)} reads")
     w.power_off(*S)
     for name in S:
         w.state(name).write_bytes(early[name])
