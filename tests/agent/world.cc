@@ -265,7 +265,7 @@ void World::answer(const Packet& request, Duration arrived) {
   }
   if (response.sighting) server.sightings.push_back(*response.sighting);
   if (response.reply.empty()) return;
-  Packet reply{request.host, request.server, {response.reply.begin(), response.reply.end()}};
+  const Packet reply{request.host, request.server, {response.reply.begin(), response.reply.end()}};
   if (on_reply) on_reply(reply);
   if (random_.fraction() >= loss) deliver(reply, flight(reply, 1 - outbound));
 }
