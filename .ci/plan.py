@@ -14,8 +14,8 @@ from check import CORES, ROOT, Check, from_json
 from ctests import tests_in
 
 LAST_RELEASE = "a6e6e6e2"  # the static analyzer has seen all that is unchanged since
-THREADED_PARTS = ["agent_daemon", "cli", "clock", "judge", "lab_run", "ledger", "monitor", "os",
-                  "reader", "server_daemon", "xdp"]
+THREADED_PARTS = ["agent_daemon", "cli", "clock", "judge", "lab_run", "lanes", "ledger", "monitor",
+                  "os", "reader", "server_daemon", "xdp"]
 SIMULATED_PARTS = ["quorum", "sim", "steering"]  # their long tests run under UBSan
 FUZZERS = sorted(file.stem for file in ROOT.glob("tests/fuzz/*.cc"))
 # Any other check fails if it skips itself. tests/cases/play.py knows which cases may, and the stage

@@ -25,8 +25,8 @@ function(spanclock_part name)
 endfunction()
 
 # The tests of these parts read no clock and start no process, so a busy machine can't fail them.
-set(SPANCLOCK_PURE_TESTS admin agent base cluster quorum recovery scenario server sim steering sync
-    time wire)
+set(SPANCLOCK_PURE_TESTS admin agent base cluster lanes quorum recovery scenario server sim steering
+    sync time wire)
 # Any other test may start a cluster in real time, so ctest keeps this many cores free for it.
 set(SPANCLOCK_REALTIME_CORES 2)
 

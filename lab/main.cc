@@ -8,6 +8,7 @@
 
 #include "html/html.h"
 #include "machines/commands.h"
+#include "platform/os/process.h"
 #include "run/block.h"
 #include "run/demo.h"
 #include "run/progress.h"
@@ -31,6 +32,7 @@ struct Arguments {
   bool trace = false;
   bool digest = false;
   double trace_every_ms = 1000;
+  size_t threads = usable_cores();
   Block block;
 };
 
@@ -83,9 +85,11 @@ Result<Report> run_file(Arguments& arguments) {
 Result<Report> simulate_file(const Arguments& arguments) {
   std::vector<std::string> notes;
   Digest digest;
-  const SimOptions options{
-      arguments.trace ? &std::cout : nullptr, scaled(1ms, arguments.trace_every_ms),
-      arguments.quiet ? nullptr : &std::cerr, arguments.digest ? &digest : nullptr};
+  const SimOptions options{.trace = arguments.trace ? &std::cout : nullptr,
+                           .trace_every = scaled(1ms, arguments.trace_every_ms),
+                           .progress = arguments.quiet ? nullptr : &std::cerr,
+                           .digest = arguments.digest ? &digest : nullptr,
+                           .threads = arguments.threads};
   return load_with_overrides(arguments.scenario, arguments.overrides, notes)
       .map([&](const Scenario& scenario) {
         Report report = simulate(scenario, options);
@@ -149,6 +153,9 @@ void add_sim(CLI::App& app, Arguments& arguments, int& exit_code) {
   add_scenario(sim, arguments);
   sim.add_flag("--trace", arguments.trace,
                "Print faults, events and each change of a node's state");
+  sim.add_option("--threads", arguments.threads,
+                 "For sites that play in parallel; default: one for each core")
+      ->check(CLI::Range(1, 512));
   sim.add_flag("--digest", arguments.digest, "Note a digest of all packets and pages");
   sim.add_option("--trace-every", arguments.trace_every_ms,
                  "Milliseconds between lines of all servers' spans; under 100, frames show too")

@@ -29,8 +29,9 @@ struct Violations {
 };
 
 struct SiteTally {
-  Histogram healthy;  // half-widths
-  Duration widest{};  // of any host; kEndOfTime for a refusal
+  Histogram healthy;          // half-widths
+  Duration widest{};          // of any host; kEndOfTime for a refusal
+  Duration widest_started{};  // without the refusals of hosts that are still starting
 };
 
 // What one feed found since it last handed in.
@@ -83,6 +84,7 @@ class HostCheck {
   // A host's reads in one scope.
   struct Track {
     ScopeId region = 0;
+    RunTime answered_at = -kEndOfTime;  // the last time
     // The read from which the drift bound allows the least width now.
     RunTime base_at = -kEndOfTime;
     Duration base_half_width{};
@@ -112,6 +114,7 @@ class HostCheck {
     PerScope<Bond> bonds;
     std::atomic<RunTime> steady_from{-kEndOfTime};  // its growth is checked
     std::atomic<RunTime> trusted_from{-kEndOfTime};
+    std::atomic<RunTime> started_by{-kEndOfTime};  // the end of the time for its first read
     std::atomic<RunTime> exposed_since{-kEndOfTime};
     std::atomic<bool> quiet_paths{true};  // to its servers, so that every sync tells it much
     std::atomic<Duration> wall_steps;     // the sum of those forward
@@ -123,6 +126,7 @@ class HostCheck {
     PerScope<Track> tracks;
   };
 
+  static bool starting(const Read& read, const Host& host);
   void note_liar(NodeId id, const NodeSituation& node);
   void follow_exposure(const Read& read, Duration half_width, Host& host) const;
   void follow_syncs(const Read& read, Duration half_width, Host& host) const;

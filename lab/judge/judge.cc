@@ -15,6 +15,7 @@
 #include "judge/order.h"
 #include "judge/timeline.h"
 #include "judge/timescales.h"
+#include "judge/width_limits.h"
 
 namespace sc::lab {
 namespace {
@@ -184,7 +185,8 @@ struct Judge::State {
 };
 
 struct Feed::State {
-  State(Judge::State& its_judge, Handing handing) : judge(its_judge) {
+  State(Judge::State& its_judge, Handing handing)
+      : judge(its_judge), batch(handing == Handing::when_idle ? SIZE_MAX : kBatch) {
     if (handing == Handing::in_background) courier = std::jthread([this] { carry(); });
   }
 
@@ -202,7 +204,7 @@ struct Feed::State {
   }
 
   void advance(RunTime now) {
-    if (now >= second_ends || tally.reads >= kBatch) {
+    if (now >= second_ends || tally.reads >= batch) {
       flush();
       second_ends = (second_of(now) + 1) * 1s;
     }
@@ -264,6 +266,7 @@ struct Feed::State {
   };
 
   Judge::State& judge;
+  size_t batch;  // in reads
   size_t lane = 0;
   Tally tally = empty_tally(judge.scenario);
   std::vector<std::vector<Stamp>> stamps{judge.orders.size()};  // by timescale
@@ -468,6 +471,7 @@ Report Judge::finish(const RunFacts& facts) {
   check_expectations(scenario.expect, judged);
   check_favoured_waits(scenario, judged);
   report.failures = std::move(judged.failures);
+  check_width_limits(scenario, state.timelines, report);
   check_known_widths(scenario.expect, state.known_widths, report);
   return report;
 }

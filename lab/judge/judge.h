@@ -23,7 +23,9 @@ class Feed {
  public:
   // Reads reach the judge in batches, and judging one can take a millisecond. A thread of the
   // feed's own, on the cores of the thread that opens it, spares the reader that.
-  enum class Handing : uint8_t { at_once, in_background };
+  // With `when_idle`, a batch ends only in `idle` or with its second. So a caller that idles all
+  // feeds in turn, also as each second begins, fixes the order in which the judge hears of reads.
+  enum class Handing : uint8_t { at_once, in_background, when_idle };
 
   Feed(const Feed&) = delete;
   Feed& operator=(const Feed&) = delete;

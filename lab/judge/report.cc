@@ -102,6 +102,8 @@ std::string figures(const Report& report) {
                            report.stamps_per_s, report.requests_mean, report.requests_peak));
   if (report.utc_offset)
     line("date", fmt::format("{:+.3f} ms from true time at the end", to_ms(*report.utc_offset)));
+  for (const LimitReport& limit : report.limits)
+    line(limit.held() ? "limit held" : "limit broken", to_text(limit));
   for (const Figure& cost : report.costs)
     line("cost", fmt::format("{} {:.6g}", cost.name, cost.value));
   for (const std::string& note : report.notes) line("note", note);
@@ -109,6 +111,13 @@ std::string figures(const Report& report) {
 }
 
 }  // namespace
+
+std::string to_text(const LimitReport& limit) {
+  const std::string widest = std::isnan(limit.widest_ms) ? "no answer" : in_ms(limit.widest_ms);
+  return fmt::format("{} against {:.3f} ms in {} at {} s ({} scope, {} to {} s)", widest,
+                     limit.allowed_ms, limit.site, limit.second, kind_name(limit.scope), limit.from,
+                     limit.to);
+}
 
 std::string to_text(const Report& report) {
   std::string text = fmt::format("{} ({}, seed {}): {} servers and {} hosts for {:g} s\n",

@@ -29,6 +29,22 @@ struct Moment {
   double p999 = 0;
   double max = 0;
   double max_of_all = 0;  // over all hosts
+  // The same without the refusals of a host whose machine started in the last 3 s, and which has
+  // not read in the scope since.
+  double max_of_started = 0;
+};
+
+// One [[limit]], by the site and second that came closest to it or went furthest past it.
+struct LimitReport {
+  Scope scope = Scope::cluster;
+  int64_t from = 0;
+  int64_t to = 0;
+  std::string site;
+  int64_t second = 0;
+  double widest_ms = 0;  // Moment::max_of_started
+  double allowed_ms = 0;
+
+  bool held() const { return widest_ms <= allowed_ms; }
 };
 
 // On healthy hosts, in ms.
@@ -117,6 +133,7 @@ struct Report {
   std::vector<double> requests_series;
   std::vector<SiteReport> sites;
   std::vector<ScopeReport> scopes;  // beside the cluster's, if they were read
+  std::vector<LimitReport> limits;
   std::vector<FaultReport> faults;
   std::vector<Takeover> takeovers;
   std::vector<Figure> costs;
@@ -126,6 +143,7 @@ struct Report {
   bool passed() const { return failures.empty(); }
 };
 
+std::string to_text(const LimitReport& limit);
 std::string to_text(const Report& report);
 std::string to_json(const Report& report);
 

@@ -58,7 +58,8 @@ Json json_of(const SiteReport& site) {
            {{"median", series(&Moment::median)},
             {"p999", series(&Moment::p999)},
             {"max", series(&Moment::max)},
-            {"max_of_all", series(&Moment::max_of_all)}}}};
+            {"max_of_all", series(&Moment::max_of_all)},
+            {"max_of_started", series(&Moment::max_of_started)}}}};
 }
 
 Json json_of(const std::vector<SiteReport>& sites) {
@@ -87,6 +88,17 @@ Json json_of(const Exposure& exposure) {
           {"hosts_wrong", exposure.hosts_wrong},
           {"hosts_reported", exposure.hosts_reported},
           {"longest_s", in_seconds(exposure.longest)}};
+}
+
+Json json_of_limit(const LimitReport& limit) {
+  return {{"held", limit.held()},
+          {"scope", kind_name(limit.scope)},
+          {"from_s", limit.from},
+          {"to_s", limit.to},
+          {"site", limit.site},
+          {"at_s", limit.second},
+          {"widest_ms", number(limit.widest_ms)},
+          {"allowed_ms", number(limit.allowed_ms)}};
 }
 
 Json json_of_fault(const FaultReport& fault) {
@@ -141,6 +153,7 @@ std::string to_json(const Report& report) {
        {{"mean", number(report.requests_mean)}, {"peak", number(report.requests_peak)}}},
       {"exposure", json_of(report.exposure)},
       {"costs", json_of(report.costs)},
+      {"limits", list_of(report.limits, json_of_limit)},
       {"faults", list_of(report.faults, json_of_fault)},
       {"takeover_events", list_of(report.takeovers, json_of_takeover)},
       {"step_s", report.step / 1s},

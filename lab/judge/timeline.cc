@@ -18,11 +18,12 @@ double widest_ms(Duration widest) {
 
 // The worst of each figure over some seconds.
 Moment worst(const std::vector<Moment>& seconds, int64_t first, int64_t end) {
-  Moment result{kNoReads, kNoReads, kNoReads, kNoReads};
-  for (int64_t i = std::max<int64_t>(first, 0); i < std::min(end, std::ssize(seconds)); ++i) {
-    result = {std::fmax(result.median, seconds[i].median), std::fmax(result.p999, seconds[i].p999),
-              std::fmax(result.max, seconds[i].max),
-              std::fmax(result.max_of_all, seconds[i].max_of_all)};
+  Moment result;
+  for (const auto figure : {&Moment::median, &Moment::p999, &Moment::max, &Moment::max_of_all,
+                            &Moment::max_of_started}) {
+    result.*figure = kNoReads;
+    for (int64_t i = std::max<int64_t>(first, 0); i < std::min(end, std::ssize(seconds)); ++i)
+      result.*figure = std::fmax(result.*figure, seconds[i].*figure);
   }
   return result;
 }
@@ -42,6 +43,7 @@ void Timeline::add(int64_t second, const std::vector<SiteTally>& sites) {
   for (size_t i = 0; i < sites.size(); ++i) {
     open[i].healthy.merge(sites[i].healthy);
     open[i].widest = std::max(open[i].widest, sites[i].widest);
+    open[i].widest_started = std::max(open[i].widest_started, sites[i].widest_started);
   }
 }
 
@@ -51,10 +53,13 @@ void Timeline::close_before(RunTime watermark) {
     open_.erase(closed_);
     tallies.resize(sites_.size());
     for (size_t i = 0; i < sites_.size(); ++i) {
-      const auto& [healthy, widest] = tallies[i];
+      const auto& [healthy, widest, widest_started] = tallies[i];
       sites_[i].healthy.merge(healthy);
-      sites_[i].seconds.push_back({healthy.quantile_ms(0.5), healthy.quantile_ms(0.999),
-                                   healthy.quantile_ms(1), widest_ms(widest)});
+      sites_[i].seconds.push_back({.median = healthy.quantile_ms(0.5),
+                                   .p999 = healthy.quantile_ms(0.999),
+                                   .max = healthy.quantile_ms(1),
+                                   .max_of_all = widest_ms(widest),
+                                   .max_of_started = widest_ms(widest_started)});
     }
   }
 }

@@ -20,6 +20,8 @@ class Timeline {
   void add_requests(RunTime at, uint64_t requests);
   void add_parts(SiteIndex site, const WidthParts& parts);
 
+  // Of a second that is closed.
+  const Moment& at(SiteIndex site, int64_t second) const { return sites_[site].seconds.at(second); }
   std::vector<Moment> last_second() const;  // by site; empty before the first is complete
   ScopeReport widths() const;               // of every site
   // The widths, the request rates, and what `crashes` and the report's takeovers did to them.

@@ -148,16 +148,21 @@ std::shared_ptr<const Recording> read_trace(const Table& table, const std::vecto
 Machines read_machines(const Table& table, const std::vector<Site>& sites) {
   const Machines usual;
   const auto cost = [&](std::string_view key) { return table.duration(key, 1us, 0, 1e6); };
-  return {static_cast<uint32_t>(table.integer("server_cores", 1, 256).value_or(usual.server_cores)),
-          cost("reply_us").value_or(usual.reply_cost),
-          cost("control_us").value_or(usual.control_cost),
-          static_cast<uint32_t>(
-              table.integer("queue_packets", 1, 1'000'000).value_or(usual.queue_packets)),
-          read_ms(table, "fsync_ms").value_or(usual.fsync),
-          table.duration("start_spread_ms", 1ms, 0, 30'000).value_or(usual.start_spread),
-          table.number("sampled_stamps_per_s", 0, 1e10).value_or(usual.sampled_stamps_per_s),
-          cost("packet_us").value_or(usual.packet_cost),
-          read_trace(table, sites)};
+  const auto count = [&](std::string_view key, int64_t most, uint32_t otherwise) {
+    return static_cast<uint32_t>(table.integer(key, 1, most).value_or(otherwise));
+  };
+  return {.server_cores = count("server_cores", 256, usual.server_cores),
+          .reply_cost = cost("reply_us").value_or(usual.reply_cost),
+          .control_cost = cost("control_us").value_or(usual.control_cost),
+          .queue_packets = count("queue_packets", 1'000'000, usual.queue_packets),
+          .fsync = read_ms(table, "fsync_ms").value_or(usual.fsync),
+          .start_spread =
+              table.duration("start_spread_ms", 1ms, 0, 30'000).value_or(usual.start_spread),
+          .sampled_stamps_per_s =
+              table.number("sampled_stamps_per_s", 0, 1e10).value_or(usual.sampled_stamps_per_s),
+          .packet_cost = cost("packet_us").value_or(usual.packet_cost),
+          .trace = read_trace(table, sites),
+          .parallel = table.flag("parallel")};
 }
 
 std::vector<KnownWidth> read_known_widths(const Table& table) {
@@ -228,6 +233,8 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
   scenario.load = read_load(top.table("load"));
   scenario.machines = read_machines(top.table("machines"), scenario.sites);
   scenario.expect = read_expect(top.table("expect"), scenario);
+  for (const Table& table : top.tables("limit"))
+    scenario.limits.push_back(read_width_limit(table, scenario));
   read_faults(top, scenario);
   if (has_own_scopes(scenario)) std::erase_if(scenario.expect.too_wide, ends_with_own_scopes);
   size_t servers = 0;

@@ -19,6 +19,7 @@
 #include "scenario/known_widths.h"
 #include "scenario/recording.h"
 #include "scenario/utc_plan.h"
+#include "scenario/width_limit.h"
 
 namespace sc::lab {
 
@@ -81,6 +82,7 @@ struct Machines {
   double sampled_stamps_per_s = 20000;  // at most this many of the load's stamps are simulated
   Duration packet_cost{};               // of a server's network interface, for one packet in or out
   std::shared_ptr<const Recording> trace;  // delays between hosts and their site's founding servers
+  std::optional<bool> parallel;  // whether sites play side by side; absent: if there are many hosts
 };
 
 struct Target {
@@ -234,6 +236,7 @@ struct Scenario {
   std::vector<Fault> faults;
   UtcPlan utc;
   Expect expect;
+  std::vector<WidthLimit> limits;
 };
 
 // Errors name the file, the line and the remedy.

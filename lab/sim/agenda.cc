@@ -1,43 +1,43 @@
 #include "sim/agenda.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "common/base/check.h"
 
 namespace sc::lab {
 
+Agenda::Agenda(Lookahead lookahead, size_t threads) {
+  for (LaneIndex lane = 0; lane <= lookahead.size(); ++lane) lanes_.emplace_back(lane);
+  if (!lookahead.empty()) pool_ = std::make_unique<LanePool>(lanes_, std::move(lookahead), threads);
+}
+
 void Agenda::after(Duration delay, Actor& actor, uint32_t reason, uint32_t detail) {
-  check(delay >= 0ns, "nothing is planned for the past");
-  const Entry entry{now_ + delay, asked_++, &actor, reason, detail};
-  ++waiting_;
-  if (slice_of(entry.due) != slice_) {
-    wheel_[slice_of(entry.due) % kSlices].push_back(entry);
+  const LaneIndex from = Lane::playing();
+  const LaneIndex to = actor.own_lane.value_or(from);
+  check(to == from || from == kCommonLane, "sites reach other lanes only by letters");
+  lanes_[to].plan(now() + delay, lanes_[from].next_serial(), actor, reason, detail);
+}
+
+void Agenda::post(LaneIndex lane, Duration delay, std::function<void()> call) {
+  Lane& from = lanes_[Lane::playing()];
+  Letter letter{
+      .to = lane, .due = now() + delay, .serial = from.next_serial(), .call = std::move(call)};
+  if (Lane::playing() != kCommonLane && Lane::playing() != lane) {
+    from.outgoing.push_back(std::move(letter));
     return;
   }
-  present_.push_back(entry);
-  std::ranges::push_heap(present_, std::greater{});
+  letter.due = std::max(letter.due, lanes_[lane].now());
+  lanes_[lane].deliver(std::move(letter));
 }
 
 void Agenda::step() {
-  check(waiting_ > 0, "something is due");
-  while (present_.empty()) next_slice();
-  std::ranges::pop_heap(present_, std::greater{});
-  const Entry entry = present_.back();
-  present_.pop_back();
-  --waiting_;
-  now_ = entry.due;
-  entry.actor->wake(entry.reason, entry.detail);
-}
-
-// Entries for a later turn of the wheel stay where they are.
-void Agenda::next_slice() {
-  std::erase_if(wheel_[++slice_ % kSlices], [this](const Entry& entry) {
-    const bool due = slice_of(entry.due) == slice_;
-    if (due) present_.push_back(entry);
-    return due;
-  });
-  std::ranges::make_heap(present_, std::greater{});
+  Lane& common = lanes_[kCommonLane];
+  if (pool_) {
+    const RealTime pause = common.next_due();
+    pool_->play_until(pause);
+    common.play_until(pause);
+  }
+  common.wake_next();
 }
 
 }  // namespace sc::lab

@@ -2,83 +2,46 @@
 
 // Simulated time, and what is due when.
 
-#include <cstdint>
-#include <vector>
+#include <memory>
+#include <utility>
 
-#include "common/time/units.h"
+#include "sim/lane_pool.h"
 
 namespace sc::lab {
 
-// Real time, since the simulation began.
-using RealTime = Duration;
-
-class Actor {
- public:
-  virtual ~Actor() = default;
-  // Both values are the actor's own.
-  virtual void wake(uint32_t reason, uint32_t detail) = 0;
-};
-
-// Wakes actors in order of time, and within one instant in the order of asking. Only the present
-// millisecond is kept sorted, so a million timers cost no more each than ten.
+// With one lane, actors wake in order of time, and within one instant in the order of asking.
+//
+// Otherwise each site has a lane too, and the two kinds take turns. The sites play side by side up
+// to the common lane's next entry. Then they stand still while the common lane catches up, so it
+// may touch any machine. The run is the same on any number of threads.
 class Agenda {
  public:
-  RealTime now() const { return now_; }
+  // With an empty `lookahead` it has one lane.
+  explicit Agenda(Lookahead lookahead = {}, size_t threads = 1);
 
+  size_t lanes() const { return lanes_.size(); }
+  bool parallel() const { return pool_ != nullptr; }
+  LaneIndex lane_of_site(uint32_t site) const { return parallel() ? site + 1 : kCommonLane; }
+
+  RealTime now() const { return lanes_[Lane::playing()].now(); }
+
+  // A site's lane may name no actor of another lane.
   void after(Duration delay, Actor& actor, uint32_t reason = 0, uint32_t detail = 0);
-  // Wakes the next actor. There must be one.
+  // Between two sites, `delay` is at least their lookahead. What the common lane posts while it
+  // catches up is put off until the time at which the sites stand.
+  void post(LaneIndex lane, Duration delay, std::function<void()> call);
+  // Calls it at this instant of that lane's time, which is at once in the caller's own lane.
+  template <class Call>
+  void call_in(LaneIndex lane, Call call) {
+    lane == Lane::playing() ? call() : post(lane, 0ns, std::move(call));
+  }
+
+  // Plays through the common lane's next entry. There must be one.
   void step();
 
  private:
-  struct Entry {
-    RealTime due;
-    uint64_t serial;
-    Actor* actor;
-    uint32_t reason;
-    uint32_t detail;
-
-    bool operator>(const Entry& other) const {
-      return due != other.due ? due > other.due : serial > other.serial;
-    }
-  };
-  static constexpr int kSliceBits = 20;
-  static constexpr uint64_t kSlices = 1024;
-
-  static uint64_t slice_of(RealTime time) {
-    return static_cast<uint64_t>(time.count()) >> kSliceBits;
-  }
-  void next_slice();
-
-  RealTime now_{};
-  uint64_t asked_ = 0;
-  uint64_t waiting_ = 0;
-  uint64_t slice_ = 0;
-  std::vector<Entry> present_;  // a heap
-  std::vector<std::vector<Entry>> wheel_{kSlices};
-};
-
-// Holds values while they wait on the agenda, which carries only their number.
-template <class T>
-class Cloakroom {
- public:
-  uint32_t leave(T value) {
-    if (free_.empty()) {
-      values_.push_back(std::move(value));
-      return values_.size() - 1;
-    }
-    const uint32_t ticket = free_.back();
-    free_.pop_back();
-    values_[ticket] = std::move(value);
-    return ticket;
-  }
-  T collect(uint32_t ticket) {
-    free_.push_back(ticket);
-    return std::move(values_[ticket]);
-  }
-
- private:
-  std::vector<T> values_;
-  std::vector<uint32_t> free_;
+  std::vector<Lane> lanes_;
+  std::unique_ptr<LanePool> pool_;
 };
 
 }  // namespace sc::lab

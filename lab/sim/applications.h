@@ -11,8 +11,9 @@ namespace sc::lab {
 
 class Applications : public Actor {
  public:
-  Applications(World& world, std::deque<HostMachine>& hosts);
-  void begin();
+  // Those on the hosts of one lane.
+  Applications(World& world, std::deque<HostMachine>& hosts, LaneIndex lane);
+  void begin();  // in that lane
 
   // The share of the scenario's stamps that is simulated.
   double sampled_share() const;
@@ -32,10 +33,11 @@ class Applications : public Actor {
   void wait(const Wait& wait, const Span& span);
 
   World& world_;
-  std::deque<HostMachine>& hosts_;
+  std::vector<HostMachine*> hosts_;
   Random random_;
-  uint32_t slices_;
-  double stamps_per_s_;
+  uint32_t slices_ = 0;
+  double stamps_per_s_;             // of all lanes
+  double share_ = 1;                // of those
   std::vector<double> load_below_;  // by host: its load, and that of all before it
   Cloakroom<Wait> waits_;
 };

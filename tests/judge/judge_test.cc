@@ -368,6 +368,59 @@ TEST_F(Judging, TheWidestOfAllHasRefusalsAndReadsThatNoLimitBinds) {
   EXPECT_EQ(sites["east"]["max"], 1);
 }
 
+TEST_F(Judging, TheWidestOfStartedLeavesOutOnlyRefusalsBetweenABootAndTheFirstRead) {
+  const auto reboot_west = [&](RunTime on_at) {
+    for (const bool powered : {false, true}) {
+      situation.nodes[kWest].powered = powered;
+      judge.on_situation(powered ? on_at : on_at - 100ms, situation);
+    }
+  };
+  reboot_west(1s);
+  refuse(kWest, 1100ms);
+  read(kWest, 1200ms, 7ms);
+  refuse(kWest, 2100ms);  // it has read
+  read_in(Scope::site, {kWest, 2200ms, 2200ms, std::nullopt});
+  read_in(Scope::site, read_of(kWest, 2300ms, 2ms));
+  reboot_west(5s);
+  refuse(kEast, 5s);
+  refuse(kWest, 8s - 1ns);
+  refuse(kWest, 8s);
+  const auto json = nlohmann::json::parse(to_json(finish()));
+  const auto west = json["sites"]["west"]["series"];
+  EXPECT_EQ(west["max_of_all"][1], 1e9);
+  EXPECT_EQ(west["max_of_started"][1], 7);
+  EXPECT_EQ(west["max_of_started"][2], 1e9);
+  EXPECT_EQ(json["scopes"]["site"]["sites"]["west"]["series"]["max_of_started"][2], 2);
+  EXPECT_EQ(json["sites"]["east"]["series"]["max_of_started"][5], 1e9);
+  EXPECT_EQ(west["max_of_started"][7], nullptr);
+  EXPECT_EQ(west["max_of_started"][8], 1e9);
+}
+
+TEST_F(Judging, ALimitBindsEveryHostOfItsSitesInItsScopeAndSeconds) {
+  scenario.limits = {{.sites = {0}, .from = 1, .to = 3, .ms = 2},
+                     {.sites = {0, 1}, .from = 1, .to = 3, .ms = 2},
+                     {.sites = {1}, .from = 1, .to = 3, .ms = 1, .ms_per_s = 1},
+                     {.sites = {0}, .from = 3, .to = 5, .ms = 2},
+                     {.scope = Scope::site, .sites = {0}, .from = 1, .to = 2, .ms = 2}};
+  afflict(0s, true);
+  read(kEast, 500ms, 9ms);
+  read(kEast, 1s, 2ms);
+  read(kWest, 1100ms, 2ms);
+  read_in(Scope::site, {kEast, 1200ms, 1200ms, std::nullopt});
+  read(kEast, 2s, 1ms);
+  read(kWest, 2900ms, 2500us);
+  read(kEast, 3s, 1ms);
+  const Report report = finish();
+  EXPECT_THAT(report.failures,
+              ElementsAre(HasSubstr("2.500 against 2.000 ms in west at 2 s (cluster scope, 1 to 3"),
+                          HasSubstr("no answer against 2.000 ms in east at 4 s"),
+                          HasSubstr("refused against 2.000 ms in east at 1 s (site scope")));
+  const auto limits = nlohmann::json::parse(to_json(report))["limits"];
+  EXPECT_EQ(limits[0]["held"], true);
+  EXPECT_EQ(limits[0]["widest_ms"], 2);
+  EXPECT_EQ(limits[1]["held"], false);
+}
+
 TEST_F(Judging, BindsACutOffSitesHostsInTheirOwnScopeAlone) {
   scenario.expect.max_half_width = 5ms;
   situation.path(0, 1).loss = 1;

@@ -160,6 +160,21 @@ TEST(ScenarioFile, ASiteOfOneIsUnmaskedUnlessTheFileListsSuchSites) {
               HasSubstr("no site that gives time"));
 }
 
+TEST(ScenarioFile, ReadsALimit) {
+  const std::string limit = "[[limit]]\nscope = 'cluster'\nsites = ['west']\nms = 2\n";
+  const WidthLimit read = parsed(limit + "from_s = 10\ngrow_ms_per_s = 0.5").limits.at(0);
+  EXPECT_THAT(read.sites, testing::ElementsAre(1));
+  EXPECT_EQ(read.to, 60);
+  EXPECT_EQ(read.ms_in(12), 3.5);
+  EXPECT_THAT(error_of(kTwoSites + limit + "to_s = 61"), HasSubstr("to_s"));
+  EXPECT_THAT(error_of(kTwoSites + limit + "from_s = 5\nto_s = 5"), HasSubstr("above from_s"));
+  EXPECT_THAT(error_of(kTwoSites + limit + "grow_ms_per_s = -1"), HasSubstr("down to nothing"));
+  EXPECT_THAT(error_of(kTwoSites + "[[limit]]\nscope = 'site'\nsites = ['west']\nms = 2"),
+              HasSubstr("scopes = true"));
+  EXPECT_THAT(error_of(kTwoSites + "[[limit]]\nscope = 'cluster'\nsites = ['north']\nms = 2"),
+              HasSubstr("north"));
+}
+
 TEST(ScenarioFile, ReadsBomAndCrlf) {
   EXPECT_EQ(error_of("\xef\xbb\xbf"
                      "duration_s = 1\r\n\r\n[[site]]\r\nname = 'a'\r\nservers = 1\r\n"),

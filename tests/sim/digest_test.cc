@@ -44,11 +44,11 @@ TEST(Digest, CoversEachPacketsTimeEndsAndBytes) {
   for (const Sent& sent : {Sent{}, Sent{.at = 1ns}, Sent{.from = 2}, Sent{.port = 2}, Sent{.to = 2},
                            Sent{.last_byte = 1}}) {
     Agenda agenda;
-    Digest digest;
+    PerLane<Digest> digest(1);
     Network network(agenda, calm_situation(scenario, draw_nodes(scenario)), Random(1), {}, &digest);
     network.send(sent.from, sent.port, Network::local_address(sent.to), {7, sent.last_byte},
                  sent.at);
-    digests.insert(digest.hex());
+    digests.insert(digest->hex());
   }
   EXPECT_EQ(digests.size(), 6U);
 }

@@ -1,0 +1,1 @@
+spanclock_test(lanes spanclock_sim)

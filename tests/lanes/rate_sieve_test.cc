@@ -1,0 +1,57 @@
+#include "sim/rate_sieve.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace sc::lab {
+namespace {
+
+constexpr size_t kLanes = 3;
+constexpr size_t kSpans = 300;
+
+bool conflict_among(std::vector<ServedSpan> spans) {
+  std::ranges::stable_sort(spans, {}, &ServedSpan::at);
+  PerScope<RateCheck> checks;
+  return std::ranges::any_of(spans, [&](const ServedSpan& one) {
+    return checks[one.timescale.scope]
+        .add(one.timescale.era, one.at, one.span, one.node)
+        .has_value();
+  });
+}
+
+// Spans around a time that is off by a little, so that a conflict is rare and mostly has one pair.
+ServedSpan draw_span(Random& random, RealTime at) {
+  const Timescale timescale{
+      .era = {.id = 1 + random.below(2), .oscillator_ppm = 100, .slew_ppm = 50},
+      .scope = random.below(2) == 0 ? Scope::cluster : Scope::site};
+  const Duration apart = (timescale.era.id + 2 * static_cast<uint64_t>(timescale.scope)) * 1s;
+  const ClusterTime center{at + apart + random.below(2000) * 1ns};
+  return {.at = at,
+          .timescale = timescale,
+          .span = Span{center, center}.padded(random.below(30'000) * 1ns)};
+}
+
+TEST(RateSieve, WhatItKeepsConflictsExactlyIfAllSpansDo) {
+  Random random(1);
+  size_t conflicts = 0;
+  size_t kept_in_all = 0;
+  constexpr size_t kRounds = 1000;
+  for (size_t round = 0; round < kRounds; ++round) {
+    std::array<RateSieve, kLanes> sieves;
+    std::vector<ServedSpan> all;
+    for (size_t n = 0; n < kSpans; ++n)
+      sieves.at(random.below(kLanes)).add(all.emplace_back(draw_span(random, n * 10us)));
+    std::vector<ServedSpan> kept;
+    for (RateSieve& sieve : sieves) sieve.take(kept);
+    ASSERT_EQ(conflict_among(kept), conflict_among(all)) << round;
+    conflicts += conflict_among(all) ? 1 : 0;
+    kept_in_all += kept.size();
+  }
+  EXPECT_GT(conflicts, kRounds / 10);
+  EXPECT_LT(conflicts, kRounds * 9 / 10);
+  EXPECT_LT(kept_in_all, kRounds * kSpans * 2 / 3);
+}
+
+}  // namespace
+}  // namespace sc::lab
