@@ -24,8 +24,11 @@
 #include "manifest.h"
 #include "marks.h"
 #include "proposals.h"
+#include "restore.h"
 #include "rows.h"
+#include "subscriptions.h"
 #include "tables.h"
+#include "timeline.h"
 #include "values.h"
 
 /* Of the commits that have ended by now, but that the dump's transaction doesn't see. */

@@ -19,6 +19,7 @@
 
 #include "clock.h"
 #include "in_place.h"
+#include "tables.h"
 
 typedef struct {
   int64 files;

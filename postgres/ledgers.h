@@ -4,7 +4,8 @@
  * calls spanclock.refuse_change. Nothing else records that, so a dump needs nothing else.
  *
  * Planning a query on a table runs functions that its owner chose, with the caller's rights. So no
- * check here, in rows.c or in guard.c plans one, and none takes on a superuser's rights. */
+ * check here, in rows.c, admission.c or guard.c plans one, and none takes on a superuser's rights.
+ */
 
 #include <postgres.h>
 

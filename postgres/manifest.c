@@ -17,7 +17,9 @@
 #include "gaps.h"
 #include "ledgers.h"
 #include "marks.h"
+#include "numbers.h"
 #include "publisher.h"
+#include "subscriptions.h"
 #include "tables.h"
 #include "tally.h"
 

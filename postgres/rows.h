@@ -1,11 +1,23 @@
 #pragma once
 
-/* Which rows a ledger may have: those that their own transaction stamped, and those of a restore.
- * They are read as they are now, whatever a snapshot or row security would show. */
+/* Scans of the ledgers' rows and stamps. Unless one takes a snapshot, it reads them as they are
+ * now, whatever row security would show. */
 
 #include <postgres.h>
 
+#include <storage/lockdefs.h>
 #include <utils/snapshot.h>
+
+/* Whether the table itself has a row whose number `counts`, or any row if that is NULL. Then no
+ * value is read, so it also works while ALTER TABLE has changed the columns but not yet the rows.
+ * With SnapshotAny, it reads each version that some snapshot could see. */
+bool find_row(Oid id, LOCKMODE mode, Snapshot snapshot, bool (*counts)(int64));
+
+/* Whether the number is not this transaction's. */
+bool is_foreign(int64 txn);
+
+/* Whether it is not, and has no stamp either. */
+bool lacks_stamp(int64 txn);
 
 /* Whether the table itself has any. It stays locked. */
 bool has_rows(Oid id);
@@ -22,12 +34,8 @@ bool has_committed_rows(Oid id);
 /* Fails with this SQLSTATE unless each row of each ledger has its stamp. It reads them all. */
 void require_stamps(int code);
 
-/* For a transaction that has deleted stamps. Fails if a ledger needs any of them. */
-void keep_used_stamps(void);
-
-/* For a table that has just become a ledger, or a partition of one. Fails if its rows would show in
- * a past snapshot. */
-void admit_rows(Oid table);
-
 /* It reads all of spanclock.commits, and gives 0 if that is empty. */
 int64 highest_stamp(void);
+
+/* The highest number in spanclock.commits, or 0. */
+int64 highest_number(void);

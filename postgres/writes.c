@@ -11,13 +11,17 @@
 #include <utils/rel.h>
 #include <utils/snapmgr.h>
 
+#include "admission.h"
 #include "catalogs.h"
-#include "commit.h"
 #include "manifest.h"
 #include "marks.h"
+#include "numbers.h"
+#include "origin.h"
 #include "proposals.h"
 #include "rows.h"
+#include "subscriptions.h"
 #include "tables.h"
+#include "timeline.h"
 
 static const Table kAnyTable = kTableCount;
 
@@ -81,7 +85,8 @@ Datum sql_refuse_other_stamps(PG_FUNCTION_ARGS) {
   own_event(fcinfo, kCommits);
   if (IsLogicalWorker()) PG_RETURN_POINTER(NULL);
   require_restore();
-  note_restored_stamps();
+  note_restore_of_stamps();
+  waive_earlier_gap();
   PG_RETURN_POINTER(NULL);
 }
 
