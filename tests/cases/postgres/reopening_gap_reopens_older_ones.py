@@ -14,7 +14,7 @@ from world import until, verdict
 control = sys.argv[1:] == ["control"]
 command = re.search(
     r"`(DELETE FROM spanclock\.gaps[^`]*|CALL spanclock\.reopen[^`]*)`",
-    Path("docs/postgres.md").read_text(),
+    Path("docs/postgres.md").read_text().partition("## Replication")[2],
 )
 until(lambda: command, 1, "the manual has no command to reopen a gap")
 with databases() as (world, server):
