@@ -89,7 +89,12 @@ class Run:
         self.times.write_text("")
         builds = [check for check in plan.setup() if check.name in self.named]
         schedule = Schedule(LOGS, deadline=int(os.environ["CI_DEADLINE"]))
-        schedule.run(builds + self.newly_ready(), then=self.after)
+        try:
+            schedule.run(builds + self.newly_ready(), then=self.after)
+        except BaseException as error:  # so that the report can't look like a whole run's
+            report.append(Result("unfinished", "FAILED"), self.times)
+            log_of("unfinished", LOGS).write_text(f"The run ended early: {error!r}\n")
+            raise
 
     def add_tests(self, junit: Path) -> None:
         """Takes the results of `./dev test`, which ran after all else."""

@@ -12,5 +12,5 @@ add_custom_target(audit DEPENDS audit_client audit_bend audit_relay spanclock_cl
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 add_test(NAME audit.small COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/audit.py small
          --build ${PROJECT_BINARY_DIR})
-# It judges widths at ten times the usual drift, so a late packet fails it.
-set_tests_properties(audit.small PROPERTIES LABELS audit TIMEOUT 600 RUN_SERIAL TRUE)
+# It judges widths at ten times the usual drift, so a late packet can fail it.
+set_tests_properties(audit.small PROPERTIES LABELS audit TIMEOUT 600 PROCESSORS 8)
