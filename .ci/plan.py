@@ -13,7 +13,6 @@ import costs
 from check import CORES, ROOT, Check, from_json
 from ctests import tests_in
 
-LAST_RELEASE = "a6e6e6e2"  # the static analyzer has seen all that is unchanged since
 THREADED_PARTS = ["agent_daemon", "cli", "clock", "judge", "lab_run", "lanes", "ledger", "monitor",
                   "os", "reader", "server_daemon", "xdp"]
 SIMULATED_PARTS = ["quorum", "sim", "steering"]  # their long tests run under UBSan
@@ -65,9 +64,15 @@ def listed_by(*command: str) -> list[Check]:
     return from_json(subprocess.check_output(command, cwd=ROOT, text=True))
 
 
+def last_release() -> str:
+    """The static analyzer has seen all that is unchanged since this commit."""
+    script = 'source .ci/stages.sh; printf "$last_releases_commit"'
+    return subprocess.check_output(["bash", "-euc", script], cwd=ROOT, text=True)
+
+
 def lint(extent: Extent) -> list[Check]:
     seen = set() if extent.release else changes.untouched_sources(
-        changes.changed_since(LAST_RELEASE), ROOT / "build")
+        changes.changed_since(last_release()), ROOT / "build")
     only = sorted(extent.changed or ())
     return [Check("lint/all-but-clang-tidy", [".ci/lint", "--no-tidy", *only], timeout_s=3600),
             *(Check(f"lint/{file}",

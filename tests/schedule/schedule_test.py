@@ -77,8 +77,9 @@ class ScheduleTest(unittest.TestCase):
 
     def test_a_lane_never_reserves_more_than_its_cores(self) -> None:
         script = "mkdir lock && sleep 0.1 && rmdir lock"
-        results = self.play(*(replace(self.check(f"c{n}", script), cores=3) for n in range(3)))
-        self.assertEqual([result.verdict for result in results], 3 * ["ok"])
+        large = [replace(self.check(f"large{n}", script), cores=3) for n in range(2)]
+        alone = [replace(self.check(f"alone{n}", script), alone=True) for n in range(2)]
+        self.assertEqual([result.verdict for result in self.play(*alone, *large)], 4 * ["ok"])
 
     def test_pure_checks_run_at_idle_priority_beside_the_others(self) -> None:
         waits = self.check("waits", "until test -e ran; do sleep 0.01; done")

@@ -20,7 +20,7 @@ class Check:
     command: list[str]
     cores: float = 1  # how many to keep free for it
     realtime: bool = False  # whether a busy machine could change its verdict
-    alone: bool = False
+    alone: bool = False  # whether it needs its whole lane, and so goes last there
     expected_s: float = 0
     timeout_s: int = 900
     folder: str = str(ROOT)

@@ -7,6 +7,7 @@ so a pure check must not call setsid.
 """
 
 import glob
+import math
 import os
 import re
 import subprocess
@@ -30,6 +31,10 @@ def log_of(name: str, folder: Path) -> Path:
     log = folder.resolve() / f"{name}.log"
     log.parent.mkdir(parents=True, exist_ok=True)
     return log
+
+
+def cores_of(check: Check) -> float:
+    return math.inf if check.alone else check.cores
 
 
 def verdict_of(check: Check, status: int, output: str) -> str:
@@ -71,14 +76,14 @@ class Schedule:
     """Runs checks, with their logs in `folder`. One with no result by the deadline, a Unix time,
     has failed."""
 
-    def __init__(self, folder: Path, cores: int = CORES, deadline: float = float("inf"),
+    def __init__(self, folder: Path, cores: int = CORES, deadline: float = math.inf,
                  stalls: StallWatch | None = None) -> None:
         self.folder, self.cores, self.deadline = folder, cores, deadline
         self.stalls = stalls or StallWatch()
         self.began = raw()
         self.pure: list[Check] = []
         self.realtime: list[Check] = []
-        self.alone: list[Check] = []
+        self.replays: list[Check] = []
         self.running: dict[Future[None], Try] = {}
         self.first_tries: dict[str, Result] = {}  # of those that are played again
 
@@ -90,7 +95,7 @@ class Schedule:
         reported = time.monotonic()
         with ThreadPoolExecutor(MOST_AT_ONCE) as waiters:
             try:
-                while self.running or self.pure or self.realtime or self.alone:
+                while self.running or self.pure or self.realtime or self.replays:
                     for result in self.step(waiters):
                         results.append(result)
                         self.add(then(result))
@@ -106,10 +111,9 @@ class Schedule:
         """The longest start first, and equals in their order."""
         if checks := list(checks):
             for check in checks:
-                lane = self.alone if check.alone else self.realtime if check.realtime else self.pure
-                lane.append(check)
+                (self.realtime if check.realtime else self.pure).append(check)
             for lane in (self.pure, self.realtime):
-                lane.sort(key=lambda check: -check.expected_s)
+                lane.sort(key=lambda check: (check.alone, -check.expected_s))
 
     def step(self, waiters: ThreadPoolExecutor) -> list[Result]:
         """Starts all that fits, and waits for something to end."""
@@ -125,16 +129,17 @@ class Schedule:
         return unplayed + [result for result in judged if result]
 
     def take_next(self) -> Check | None:
-        """No check passes the first in its lane, or small ones would starve a large one."""
+        """No check passes the first in its lane, or small ones would starve a large one. A replay
+        has the machine to itself."""
         running = [each.check for each in self.running.values()]
-        if any(check.alone for check in running):
+        if any(check.name in self.first_tries for check in running):
             return None
         for lane in (self.realtime, self.pure):
             if lane:
-                taken = sum(check.cores for check in running if check.realtime == lane[0].realtime)
-                if taken == 0 or taken + lane[0].cores <= self.cores:
+                taken = sum(cores_of(each) for each in running if each.realtime == lane[0].realtime)
+                if taken == 0 or taken + cores_of(lane[0]) <= self.cores:
                     return lane.pop(0)
-        return self.alone.pop(0) if self.alone and not running else None
+        return self.replays.pop(0) if self.replays and not running else None
 
     def start(self, check: Check) -> Try:
         limit_s = min(check.timeout_s, self.deadline - time.time())
@@ -167,7 +172,7 @@ class Schedule:
                              f"{result.output}")
         elif reason := reason_to_replay(check, result):
             self.first_tries[check.name] = replace(result, replayed=reason)
-            self.add([replace(check, command=check.replay or check.command, alone=True)])
+            self.replays.append(replace(check, command=check.replay or check.command))
             return None
         return result
 
@@ -175,4 +180,4 @@ class Schedule:
         print(f"{(raw() - self.began) / 1e9:5.0f} s: {len(results)} done, "
               f"{sum(result.failed for result in results)} failed, {len(self.running)} running; "
               f"waiting: {len(self.pure)} pure, {len(self.realtime)} in real time, "
-              f"{len(self.alone)} to run alone", flush=True)
+              f"{len(self.replays)} to play again", flush=True)
