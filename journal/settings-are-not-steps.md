@@ -29,7 +29,7 @@ The old timer is read once more after the new one exists, so no step falls betwe
 
 **The price.** The kernel's lag has no bound, and 0.6.0 allowed it 0.4 s. Two steps now go unnoticed if no look lies between them, a look falls inside the second's system call, and the caller is held up there for over 2 ms.
 Steps that cancel exactly are still caught then, since the first was counted.
-A setting that changes nothing still costs the time if it comes within 2 ms of the daemon's look at a real step, or before that look. During an agent's nap the 2 ms can be 10.
+A setting that changes nothing still costs the time if it comes within 2 ms of the daemon's look at a real step, or before that look.
 
 Software clocks keep 0.4 s. They count no step by zero, and the test that steps one counts it afterwards, as a process that can be held up anywhere.
 
