@@ -43,3 +43,5 @@ so the guest's time is its count of instructions. A cluster of three servers and
 | zero, zero, 100, zero | 0 | 0 |
 | −1 ms, 100, zero | 739, and the era ended | 0 |
 | −1 ms, 15, three by zero; the same twice over; with TAI's offset set twice | not reached | 0 |
+
+A step by zero 3 ms after a real one costs nothing. After 1 ms, or at once, the agent dropped its time, as the first table predicts. A running agent covered all of seven pairs of +5 ms and a step back, from 0 to 3 ms apart.

@@ -29,6 +29,6 @@ That release also lacks `F_OFD_SETLK`, so the page's lock falls back on `flock`,
 | `getrandom` | It waits once a boot for the kernel's entropy, which nonces can't do without. |
 
 **What stays.** Without coarse clocks every read takes the slowest path, and a step of a few microseconds goes unseen, which the margin covers. A restarted agent measures the sum anew,
-so after an absence of over 0.4 s it refuses reads until its first sync.
+so after an absence of over 0.4 s it refuses reads until its first sync. A server doesn't start under that release of gVisor: it can't share its port among its sockets, and exits with an error.
 
 Tests: `fine_coarse_clock_hangs_reads`, `agent_and_reader_run_under_gvisor` and `WallHistory.SamplesThatMayHideAStepPlaceNoStamp`.
