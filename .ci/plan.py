@@ -24,7 +24,8 @@ REPORTS = ROOT / "build-ci/reports"
 # ASan runs one in so many of the long tests. It leaves out those that would take it many minutes.
 ASAN_SAMPLE = 10
 ASAN_SAMPLE_MOST_CPU_S = 40  # in the release build
-UNMEASURED_CPU_S = 30
+UNMEASURED_CPU_S = 30  # likewise, for a long test that tests/costs.tsv lacks
+UNMEASURED_S = 300  # for any other check that may be slow, so that it starts early
 
 
 @dataclass
@@ -56,7 +57,8 @@ def build(name: str, *targets: str) -> Check:
 
 
 def script(name: str, needs: list[str], cores: int = 4) -> Stage:
-    check = Check(name, shell_function(name, cores), cores, realtime=True, timeout_s=1800)
+    check = Check(name, shell_function(name, cores), cores, realtime=True,
+                  expected_s=UNMEASURED_S, timeout_s=1800)
     return Stage(name, ["build", *needs], lambda: [check])
 
 
@@ -74,7 +76,8 @@ def lint(extent: Extent) -> list[Check]:
     seen = set() if extent.release else changes.untouched_sources(
         changes.changed_since(last_release()), ROOT / "build")
     only = sorted(extent.changed or ())
-    return [Check("lint/all-but-clang-tidy", [".ci/lint", "--no-tidy", *only], timeout_s=3600),
+    return [Check("lint/all-but-clang-tidy", [".ci/lint", "--no-tidy", *only],
+                  expected_s=UNMEASURED_S, timeout_s=3600),
             *(Check(f"lint/{file}",
                     [".ci/lint", "--only-tidy", *["--no-analyzer"] * (file in seen), file])
               for file in changes.files("*.c", "*.cc"))]
@@ -85,12 +88,13 @@ def upgrades() -> list[Check]:
     for level in ("3", "4"):
         runs[f"at-level-{level}"] = ["rolling", "build-ci/0.6.0/build", "build", level,
                                      "build-ci/0.4.0/build"]
-    return [Check(f"upgrade/{name}", shell_function("upgrade", 4, *words), 4, realtime=True)
+    return [Check(f"upgrade/{name}", shell_function("upgrade", 4, *words), 4, realtime=True,
+                  expected_s=UNMEASURED_S)
             for name, words in runs.items()]
 
 
 def models() -> list[Check]:
-    return [Check(f"model/{part}", ["spec/check", part], timeout_s=3600)
+    return [Check(f"model/{part}", ["spec/check", part], expected_s=UNMEASURED_S, timeout_s=3600)
             for part in ("quorum", "sources", "eras", "credit", "tokens", "voters", "scope_eras",
                          "ties", "words", "rosters", "lemmas")]
 

@@ -80,8 +80,9 @@ def is_known_failure(case: Path, output: str) -> bool:
 def play(case: Path, control: bool) -> tuple[str, str]:
     """Gives the outcome, and all that the case printed."""
     limit = ["timeout", "--kill-after=5", str(timeout_s(case))]  # a sandbox ignores SIGTERM
+    ends_with_us = ["setpriv", "--pdeathsig", "TERM"]
     done = subprocess.run(
-        [*limit, *RUNNERS[case.suffix], str(case), *["control"] * control],
+        [*ends_with_us, *limit, *RUNNERS[case.suffix], str(case), *["control"] * control],
         cwd=ROOT,
         env=environment(),
         text=True,

@@ -150,11 +150,11 @@ def checks(folder: Path, bugs: list[Bug]) -> list[Check]:
         first = next(bug for bug in bugs if bug.name == names[0])
         simulated = command.startswith(("spanclock-lab sim ", "spanclock-lab swarm "))
         like = Check("", []) if simulated else tests[command.split()[0]]
-        found.append((not simulated, Check(
+        found.append(Check(
             f"planted/{first.part}/{first.name}/{first.caught_by.index(command) + 1}",
             [sys.executable, __file__, "try", *names, f"--folder={folder}", f"--command={command}"],
-            cores=like.cores, realtime=like.realtime, timeout_s=1800)))
-    return [check for _, check in sorted(found, key=lambda pair: pair[0])]
+            cores=like.cores, realtime=like.realtime, expected_s=60 * simulated, timeout_s=1800))
+    return found
 
 
 def uncaught(folder: Path, bugs: list[Bug]) -> list[str]:
