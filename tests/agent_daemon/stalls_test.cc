@@ -38,6 +38,22 @@ TEST(PortWatch, KeepsAPortThatGivesTimeAndBacksOffWithoutIt) {
   EXPECT_THAT(changes(watch, report, 3000), testing::IsEmpty());
 }
 
+TEST(PortWatch, TriesOtherFlowsUntilItKnowsOfAServer) {
+  PortWatch watch;
+  AgentReport report;
+  const auto changes_in = [&](int from, int to) {
+    std::vector<int> seconds;
+    for (int second = from; second < to; ++second) {
+      watch.wants_new_port(report);
+      if (watch.wants_another_flow(second * 1s)) seconds.push_back(second);
+    }
+    return seconds;
+  };
+  EXPECT_THAT(changes_in(0, 30), testing::ElementsAre(1, 2, 3, 4, 5, 6, 13, 20, 27));
+  report.sources[0] = {.id = 1, .verdict = Verdict::silent};
+  EXPECT_THAT(changes_in(30, 100), testing::IsEmpty());
+}
+
 class Stalls : public testing::Test {
  public:
   Stalls() {

@@ -26,8 +26,13 @@ class CommandSocket {
   bool take_pass(const Received& packet, const AdminKeys& keys);
 
  private:
+  struct Held {
+    Pass pass{};
+    int replaced = 0;  // times since the address last answered a request
+  };
+
   UdpSocket socket_;
-  std::map<Address, Pass> passes_;
+  std::map<Address, Held> passes_;
   std::deque<Outgoing> recent_;  // the newest first
 };
 
