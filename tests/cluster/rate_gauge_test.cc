@@ -131,6 +131,21 @@ TEST(RateGauge, TakesNoJumpForARate) {
   }
 }
 
+TEST(RateGauge, TakesNoSeriesOfPausesForARate) {
+  for (const Duration pause : {1ms, 20ms, 300ms}) {
+    for (Duration apart = 700ms; apart < 5s; apart += 100ms) {
+      Machine host;
+      host.run(12s);
+      for (int pauses = 0; pauses < 10; ++pauses) {
+        for (Counter& server : host.servers) server.run(pause);
+        ASSERT_FALSE(host.run(apart)) << pause.count() << " ns, " << apart.count() << " ns apart";
+      }
+      EXPECT_FALSE(host.run(20s));
+      EXPECT_TRUE(covers(host.gauge.rate().to_servers, 0, 20));
+    }
+  }
+}
+
 TEST(RateGauge, ForgetsServersThatAreNoLongerAsked) {
   Machine host{.servers = {{-30}, {0}, {0}}};
   host.run(1min);

@@ -72,6 +72,12 @@ bool RateTrack::add(const Link& exchange) {
   const LocalTime now = exchange.back.received;
   if (!quickest_ || quickest_->peer != exchange.peer || now < batch_began_ - kBatch) {
     *this = {};
+    last_ = exchange;
+  } else if (has_jumped(exchange)) {
+    start_ = quickest_ = exchange;
+    batch_began_ = now;
+    due_ = kBatch;
+    return false;
   } else if (now < batch_began_ + kBatch) {
     if (in_flight(exchange) < in_flight(*quickest_)) quickest_ = exchange;
     return false;
@@ -79,6 +85,13 @@ bool RateTrack::add(const Link& exchange) {
   batch_began_ = now;
   const std::optional<Link> mark = std::exchange(quickest_, exchange);
   return mark && end_leg_at(*mark);
+}
+
+bool RateTrack::has_jumped(const Link& exchange) {
+  const PpmRange rate = rate_between(std::exchange(last_, exchange), exchange);
+  if (!rate.measured()) return false;
+  const PpmRange before = std::exchange(last_rate_, rate);
+  return before.measured() && gap_between(rate, before) > kSuddenChangePpm;
 }
 
 bool RateTrack::end_leg_at(const Link& mark) {

@@ -24,8 +24,9 @@
 namespace sc {
 
 // The counter against one other clock. Time is cut into legs, and the exchanges at a leg's ends
-// bound its mean rate whatever the network did. The result covers the last two legs, so that a
-// single jump of either clock never passes for a rate.
+// bound its mean rate whatever the network did. A rate shows between any two exchanges, and a jump
+// of either clock only between two. So a leg begins again wherever the rate up to an exchange
+// contradicts the rate after it. The result covers the last two legs, in case one still has a jump.
 class RateTrack {
  public:
   // True if that ends a leg.
@@ -35,10 +36,13 @@ class RateTrack {
   LocalTime heard() const { return batch_began_; }
 
  private:
+  bool has_jumped(const Link& exchange);
   bool end_leg_at(const Link& mark);
 
   std::optional<Link> start_;     // of the running leg
   std::optional<Link> quickest_;  // of the running batch of exchanges
+  Link last_;
+  PpmRange last_rate_;  // from the exchange before that
   LocalTime batch_began_;
   Duration due_{};  // the length at which the running leg ends
   std::array<PpmRange, 2> legs_;
