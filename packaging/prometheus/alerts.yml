@@ -5,16 +5,23 @@
 groups:
   - name: spanclock-servers
     rules:
-      # Every other rule needs a server that answers. The second part is for a Prometheus that has met none.
+      # Every other rule needs a server that answers. The last line is for a Prometheus that has met none.
+      # A cluster counts as replaced once its machines serve another, or once a newer one has come since it
+      # went and none of its own targets is still scraped in vain.
       - alert: SpanclockNoServers
         expr: >
-          group by (cluster_id) (last_over_time(spanclock_server_members[1d]))
+          group by (cluster_id) (last_over_time(spanclock_server_members[1d])
+          unless on (instance) spanclock_server_members{instance!=""})
           unless group by (cluster_id) (spanclock_server_members)
+          unless (max by (cluster_id) (max_over_time(timestamp(spanclock_server_members)[1d:1m]))
+          < on () group_left () max(min by (cluster_id) (min_over_time(timestamp(spanclock_server_members)[1d:1m]))
+          and group by (cluster_id) (spanclock_server_members))
+          unless group by (cluster_id) (last_over_time(spanclock_server_members[1d]) and on (instance) up == 0))
           or absent_over_time(spanclock_server_members[1d]) and on () count(up == 0) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No server answers a scrape, so the cluster may be down.
+          summary: "No server answers a scrape{{ with $labels.cluster_id }} in cluster {{ . }}{{ end }}, so it may be down."
       - alert: SpanclockNoSteerer
         expr: max by (cluster_id) (spanclock_server_has_steerer) == 0
         for: 10s
@@ -66,7 +73,7 @@ groups:
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "Site {{ $labels.host_site }} is down or cut off, or too few of its servers run."
+          summary: "Site {{ $labels.host_site }} gets no frames, or isn't heard; see `spanclock status`."
       # Release 0.4.0 exports no expected half-width, so the rules for widths fall back on 5 ms.
       - alert: SpanclockScopeTooWide
         expr: >
@@ -139,7 +146,7 @@ groups:
           unless spanclock_server_alarms_total <= last_over_time(spanclock_server_alarms_total[15m] offset 15m)
         labels: {severity: critical}
         annotations:
-          summary: "Server {{ $labels.server }} proved a floor or a clock wrong."
+          summary: "Server {{ $labels.server }} raised an alarm; its log says what proved wrong."
       - alert: SpanclockServerClockFault
         expr: >
           increase(spanclock_server_clock_faults_total[15m]) > 0
@@ -177,7 +184,7 @@ groups:
           max by (cluster_id, host_site) (spanclock_server_hosts_in_trouble{trouble="doubtful"}) > 0
         labels: {severity: critical}
         annotations:
-          summary: "A host's clocks jumped in {{ $labels.host_site }}; `spanclock hosts` names it."
+          summary: "A host in {{ $labels.host_site }} may have given wrong stamps; `spanclock hosts` names it."
       # Other servers relay frames around a cut link, but not the count of hosts. A lost site has its own alert.
       - alert: SpanclockHostsUnknown
         expr: >
@@ -204,7 +211,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Too few references agree, so UTC is widening or refused.
+          summary: UTC is widening or refused; `spanclock status` shows the references.
       # 50 ms is FINRA's limit for members. Put in the one that binds you.
       - alert: SpanclockUtcFarOff
         expr: >
@@ -219,7 +226,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The chronyd of {{ $labels.server }} is silent, unsynchronized or outvoted."
+          summary: "The UTC reference {{ $labels.server }} is not good; `spanclock status` gives its state."
       - alert: SpanclockUtcLogHasGaps
         expr: >
           increase(spanclock_server_utc_log_lost_total[15m]) > 0
@@ -243,7 +250,7 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "The agent on {{ $labels.instance }} is stopped, or cut off from a scope's servers."
+          summary: "The agent on {{ $labels.instance }} gets no time in some scope; `spanclock why` says why."
       - alert: SpanclockHostTooWide
         expr: >
           spanclock_host_half_width_seconds
@@ -263,4 +270,4 @@ groups:
           unless spanclock_host_doubtful_windows_total <= last_over_time(spanclock_host_doubtful_windows_total[15m] offset 15m)
         labels: {severity: critical}
         annotations:
-          summary: "All clocks on {{ $labels.instance }} jumped, so some stamps may be wrong."
+          summary: "Some stamps of {{ $labels.instance }} may be wrong; `spanclock why` lists the windows."

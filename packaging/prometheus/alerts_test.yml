@@ -252,6 +252,30 @@ tests:
         expr: 'count by (alertname, cluster_id) (ALERTS{alertstate="firing"})'
         exp_samples:
           - {labels: '{alertname="SpanclockNoServers", cluster_id="c"}', value: 1}
+  - name: A new cluster takes over the machines of an old one
+    interval: 1m
+    input_series:
+      - {series: 'spanclock_server_members{cluster_id="c", instance="s1"}', values: 1x4 stale}
+      - {series: 'spanclock_server_members{cluster_id="d", instance="s1"}', values: _x5 1x30}
+      - {series: 'spanclock_server_members{cluster_id="d", instance="s2"}', values: 1x35}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+  - name: A new cluster comes at other addresses, and replaces only one whose targets are gone
+    interval: 1m
+    input_series:
+      - {series: 'spanclock_server_members{cluster_id="b", instance="s1"}', values: 1x4 stale}
+      - {series: 'up{instance="s1"}', values: 1x4 0x30}
+      - {series: 'spanclock_server_members{cluster_id="c", instance="s2"}', values: 1x4 stale}
+      - {series: 'spanclock_server_members{cluster_id="d", instance="s3"}', values: _x10 1x30}
+    promql_expr_test:
+      - eval_time: 8m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockNoServers"}', value: 2}
+      - eval_time: 20m
+        expr: 'count by (alertname, cluster_id) (ALERTS{alertstate="firing"})'
+        exp_samples:
+          - {labels: '{alertname="SpanclockNoServers", cluster_id="b"}', value: 1}
   - name: Prometheus starts while every server is dead
     interval: 1m
     input_series:

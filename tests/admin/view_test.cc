@@ -105,9 +105,11 @@ TEST(View, AWideSiteIsToldItsCauseAndHowLongItLasts) {
   view.statuses[id_of("e1")].era = {1, 100, 150, 250ms};
   view.statuses[id_of("e2")].span = Span{}.padded(109ms);
   view.statuses[id_of("e2")].parts = {.geography = 4ms, .recovery = 105ms};
-  EXPECT_THAT(summarize_warnings(view),
-              ElementsAre(HasSubstr("105 ms is left from an outage or a recovery, and will be "
-                                    "slewed away in about 11.7 min")));
+  EXPECT_THAT(
+      summarize_warnings(view),
+      ElementsAre(HasSubstr(
+          "105 ms is left from an outage, a change of sites or routes, or a recovery, and will be "
+          "slewed away in about 11.7 min")));
 }
 
 TEST(View, AScopeCountsOnlyTimeThatIsItsOwn) {

@@ -86,6 +86,46 @@ TEST(Explanation, ThePollIsNotBlamedWhileServersGiveNothingNarrower) {
   EXPECT_THAT(explain(state).cause, HasSubstr("poll_ms sets it"));
 }
 
+TEST(Explanation, BlamesNoServerAndNoStepForWhatThisProcessCannotRead) {
+  for (const int error :
+       {SPANCLOCK_ERR_NO_CLOCK, SPANCLOCK_ERR_SYSTEM, SPANCLOCK_ERR_CLOCK_BREAK}) {
+    for (const AgentState agent : {AgentState::synced, AgentState::coasting}) {
+      HostState state = host();
+      state.report.state = agent;
+      state.span = fail("refused");
+      state.error = error;
+      EXPECT_THAT(explain(state).cause, HasSubstr("this process"));
+      EXPECT_EQ(explain(state).ends_in, std::nullopt);
+    }
+  }
+}
+
+TEST(Explanation, SaysSoIfNothingExplainsARefusal) {
+  HostState state = host();
+  state.span = fail("too wide");
+  state.error = SPANCLOCK_ERR_TOO_WIDE;
+  EXPECT_THAT(explain(state).cause, HasSubstr("not known"));
+}
+
+TEST(Explanation, TellsAHeldFirstSpanFromNone) {
+  HostState state = host();
+  state.span = fail("not synced");
+  state.era = {};
+  EXPECT_THAT(explain(state).cause, HasSubstr("holds it back"));
+  state.report.width = {};
+  EXPECT_THAT(explain(state).cause, HasSubstr("no time in this scope"));
+}
+
+TEST(Explanation, DatesAnOutageThatNoServerHasConfirmedLately) {
+  HostState state = host();
+  state.report.state = AgentState::coasting;
+  state.report.outage = {Outage::Cause::no_steerer};
+  state.report.outage_heard = kNow - 1s;
+  EXPECT_THAT(explain(state).cause, testing::StartsWith("the servers have no steerer"));
+  state.report.outage_heard = kNow - 1min;
+  EXPECT_THAT(explain(state).cause, testing::StartsWith("no server has answered for 60 s"));
+}
+
 TEST(Explanation, ADeadAgentOutranksWhatItLastHeard) {
   HostState state = host();
   state.report.outage = {Outage::Cause::no_steerer};

@@ -193,6 +193,11 @@ TEST_F(Formats, ACellMayBeFullOfQuotes) {
 
 TEST_F(Formats, FilesOfOtherKindsAreNamed) {
   EXPECT_THAT(outcome_of(std::string("\xFF\xFEi\0d\0", 6)), HasSubstr("UTF-16"));
+  EXPECT_THAT(outcome_of(std::string("i\0d\0", 4)), HasSubstr("UTF-16"));
+  EXPECT_THAT(outcome_of(std::string("PK\3\4\24\0", 6)), HasSubstr("workbook"));
+  EXPECT_THAT(outcome_of(std::string("PAR1\0\1", 6)), HasSubstr("not known"));
+  for (const size_t hole : {70, 40'000'000})
+    EXPECT_THAT(outcome_of(std::string(hole, '\0') + "{\"earliest_ns\":1}\n"), HasSubstr("hole"));
   EXPECT_THAT(outcome_of("[{\"earliest_ns\":1}]"), HasSubstr("JSON array"));
   EXPECT_THAT(outcome_of("[\n  {\"earliest_ns\":1}\n]"), HasSubstr("JSON array"));
   EXPECT_THAT(outcome_of("[info] started\n"), HasSubstr("starts with \"[info] started\""));

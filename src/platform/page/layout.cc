@@ -150,6 +150,7 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
                         .notes = std::move(written->agent),
                         .memory = written->memory,
                         .wall_steps = cluster.wall_steps};
+  contents.watched = cluster.steps_watched;
   contents.slots.cluster() = cluster.delayed();
   contents.slots.cluster().slot = contents.slot;
   // After the slot: a window is in the list before another takes its place there.

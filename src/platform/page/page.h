@@ -52,6 +52,7 @@ struct PageContents {
   std::optional<UtcOffset> utc;  // of the cluster's slot
   PerScope<DoubtList> doubts;    // each may lack its slot's own window
   std::optional<ScopeMemory> scope_memory;
+  std::optional<LocalTime> watched;  // see PageWriter::publish_watch
 
   bool own_scopes() const { return scope_memory.has_value(); }
   DoubtList all_doubts(Scope scope = Scope::cluster) const;

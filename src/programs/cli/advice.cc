@@ -57,9 +57,14 @@ void warn_of_geography(const Roster& roster, const std::vector<SitePair>& pairs,
       return (pair.site_a == site || pair.site_b == site) && has(sharing, pair.site_a) &&
              has(sharing, pair.site_b);
     });
+    const auto placed = [&](const std::string& name) {
+      return std::ranges::count(roster.settings.places, name, &Place::site) > 0;
+    };
+    const bool lacks_places = limit != pairs.end() && limit->floor == 0ns &&
+                              !(placed(limit->site_a) && placed(limit->site_b));
     const std::string why =
         limit != pairs.end()
-            ? limit_text(*limit) + (limit->floor > 0ns ? "" : "; coordinates would narrow that")
+            ? limit_text(*limit) + (lacks_places ? "; coordinates would narrow that" : "")
             : fmt::format("site {} {}, which leaves it about {}", site,
                           why_unfavoured(roster, id_of(site)), duration_text(share.second));
     std::string warning =

@@ -10,9 +10,10 @@ namespace {
 
 // The servers take the operator's word a moment before the first frame reaches them all.
 void await_time(Session& session) {
-  std::string missing = "the servers no longer answer";
+  std::string missing;
   for (; !session.timed_out(); std::this_thread::sleep_for(kAskAgainAfter)) {
     const AdminResult view = session.run(Look{});
+    if (!view && missing.empty()) missing = view.error().text;
     if (!view) break;
     const auto late = std::ranges::find_if(view->roster.members, [&](const Member& member) {
       return view->answered(member.id()) && !view->serves(member.id());
@@ -20,7 +21,8 @@ void await_time(Session& session) {
     if (late == view->roster.members.end()) return;
     missing = fmt::format("{} gives no time yet{}", late->name, waits_text(*view));
   }
-  stop(ExitCode::unavailable, "the cluster is founded, but {}", missing);
+  stop(ExitCode::unavailable, "the cluster is founded, but {}",
+       missing.empty() ? "the timeout left no time to see whether it gives time" : missing);
 }
 
 }  // namespace

@@ -53,6 +53,20 @@ void inspect_utc(const std::string& page, const PageContents& contents, HostStat
     state.utc_half_width = utc.half_width();
 }
 
+int read_once(const std::string& page, const std::string& scope, spanclock_span& span) {
+  spanclock* opened = nullptr;
+  const int error = spanclock_open_scope(page_path(page).c_str(), scope.c_str(), &opened);
+  if (error != SPANCLOCK_OK) return error;
+  return spanclock_now(ClockHandle(opened, spanclock_close).get(), &span);
+}
+
+Result<Span> span_or_refusal(const std::string& page, const std::string& scope, int& error) {
+  spanclock_span span{};
+  error = read_once(page, scope, span);
+  if (error != SPANCLOCK_OK) return tl::unexpected(page_error(page, scope, error));
+  return span_of(span);
+}
+
 // As `spanclock_open_scope` takes it.
 std::string argument_for(const HostState& state) {
   return state.scope == Scope::region ? state.scope_name : name_of(state.scope);
@@ -79,11 +93,8 @@ Result<ClockHandle> open_clock(const std::string& page, const std::string& scope
 }
 
 Result<Span> read_span(const std::string& page, const std::string& scope) {
-  const ClockHandle clock = TRY(open_clock(page, scope));
-  spanclock_span span{};
-  if (const int error = spanclock_now(clock.get(), &span); error != 0)
-    return tl::unexpected(page_error(page, scope, error));
-  return span_of(span);
+  int error = SPANCLOCK_OK;
+  return span_or_refusal(page, scope, error);
 }
 
 Result<HostStates> inspect_scopes(const std::string& page) {
@@ -95,6 +106,7 @@ Result<HostStates> inspect_scopes(const std::string& page) {
                    .own_scopes = contents.own_scopes(),
                    .now = local_now(page_path(page), contents),
                    .unused_vmclock = unused_vmclock(contents.clock)};
+  if (shared.now && contents.watched) shared.idle = *shared.now - *contents.watched;
   inspect_utc(page, contents, shared);
   HostStates states;
   for (const Scope scope : kScopes) {
@@ -104,7 +116,7 @@ Result<HostStates> inspect_scopes(const std::string& page) {
     HostState& state = states.emplace_back(shared);
     state.scope = scope;
     state.scope_name = own ? contents.scopes.names[scope] : name_of(scope);
-    state.span = read_span(page, argument_for(state));
+    state.span = span_or_refusal(page, argument_for(state), state.error);
     state.era = slot.era;
     state.doubtful = slot.doubtful;
     state.doubts = contents.all_doubts(scope);
@@ -138,8 +150,8 @@ Duration HostState::patience() const {
 }
 
 bool HostState::agent_silent() const {
-  return claims_sync(report.state) && age > patience() && now &&
-         *now - report.outage_heard > patience();
+  return idle > patience() || (claims_sync(report.state) && age > patience() && now &&
+                               *now - report.outage_heard > patience());
 }
 
 AgentState HostState::state() const {

@@ -25,8 +25,9 @@ Result<Span> read_span(const std::string& page, const std::string& scope = "clus
 // A host in one of its scopes.
 struct HostState {
   Scope scope = Scope::cluster;
-  std::string scope_name;  // "cluster", or the site's or the region's
-  Result<Span> span;       // or why the read was refused
+  std::string scope_name;    // "cluster", or the site's or the region's
+  Result<Span> span;         // or why the read was refused
+  int error = SPANCLOCK_OK;  // of that read
   AgentReport report;
   Era era;                  // id 0: the page holds no span
   DoubtfulWindow doubtful;  // the latest
@@ -34,12 +35,14 @@ struct HostState {
   bool own_scopes = false;       // their times may be any way apart
   std::optional<LocalTime> now;  // absent if the clocks have left the page's oscillator
   std::optional<Duration> age;   // of the published span
+  std::optional<Duration> idle;  // since the agent last looked at its clocks; absent if not known
   std::optional<std::string> unused_vmclock;
   // Of the cluster's stamps, as of now. Absent if the host has none, or no span.
   std::optional<UtcOffset> utc_offset;
   std::optional<Duration> utc_half_width;  // of a read of UTC; absent if that is refused
 
-  // The page claims a working sync, but no reply has been noted on it for many rounds.
+  // The agent has long left the page alone, or the page claims a working sync although no reply has
+  // been noted on it for many rounds.
   bool agent_silent() const;
   // The agent's state is of the cluster's scope. It may get no time in a narrower one all the same.
   AgentState state() const;
@@ -49,8 +52,7 @@ struct HostState {
   std::vector<std::string> warnings() const;
   // With no `limit`, the half-width that is expected of its scope.
   Result<> health(std::optional<Duration> limit = std::nullopt) const;
-
- private:
+  // A silence that is longer than this is no ordinary gap between rounds.
   Duration patience() const;
 };
 

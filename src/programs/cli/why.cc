@@ -94,6 +94,7 @@ std::string summary_text(const HostState& state) {
                                                   : "REFUSED: " + state.span.error()},
                         {"cause", explain(state).text()},
                         {"agent", fmt::format("{}: {}", agent.name, agent.meaning)}};
+  if (!state.now) rows.back().back() += " (as it last wrote; how long ago is not known)";
   if (state.age) {
     rows.push_back({"last sync", fmt::format("{} ago; it asks every {}", duration_text(*state.age),
                                              duration_text(state.report.poll))});

@@ -39,7 +39,7 @@ inline constexpr std::array<Wording, 11> kVerdicts{{
     {"old_era", "serves an era that has ended"},
     {"wide", "two others gave narrower spans"},
     {"busy", "asked this host to move to another server"},
-    {"disagrees", "was outvoted: its clock is wrong"},
+    {"disagrees", "was outvoted by the other answers"},
     {"impossible", "gave edges that cross: its clock or this host's is wrong"},
 }};
 

@@ -29,7 +29,8 @@ Words words_for(Fitness fitness) {
     case Fitness::unrelated:
       return {"unrelated", "no measurement ties its clock to the others' yet"};
     case Fitness::strained:
-      return {"strained", "its oscillator can't keep up with the others'"};
+      return {"strained",
+              "it can't follow its pin; its oscillator or a change of links may be why"};
     case Fitness::runs_ahead:
       return {"runs_ahead", "its counter has jumped ahead of the others'"};
     case Fitness::contradicted:

@@ -29,7 +29,8 @@ struct Outage {
       case Cause::time_lost:
         return "no host that can be reached still has the time, nor do two servers of one site";
       case Cause::few_hosts:
-        return "only hosts still have the time, and fewer than three agree";
+        return "only hosts still have the time, and no three machines have been heard to agree "
+               "(agents that share an address or a boot id count as one)";
       case Cause::few_servers:
         return "no site has two running servers, or one and is declared unmasked";
       default:

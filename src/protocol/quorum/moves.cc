@@ -32,6 +32,8 @@ std::optional<Member> Moves::own_move() const {
 
 // The sender may have moved too, so the answer goes to where the challenge came from.
 void Moves::on(const AddressChallenge& challenge, const Sender& sender) {
+  if (challenge.round > kLargeRound)
+    context_->challenged_until = context_->now + context_->timing().longest_round_trip();
   context_->transport.send_at(sender.source, sender.server, own_claim(challenge.round));
 }
 

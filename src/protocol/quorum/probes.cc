@@ -8,7 +8,6 @@ namespace {
 // A member is called again after half of this, so that a sound link never lapses during a look.
 constexpr Duration kHeardFor = 2s;
 constexpr Duration kBetweenProbes = 50ms;
-constexpr uint64_t kLargeRound = kRoundOfACall + 1;
 // So that a link which loses half of all packets isn't taken for a narrow one.
 constexpr int kLargeCopies = 4;
 

@@ -101,6 +101,10 @@ std::string_view way_on_without(const std::vector<ServerId>& lost, Roster roster
 std::optional<Wait> reason_to_wait(const Context& context, const Election& election) {
   const Store& store = context.store;
   if (store.obstacle()) return store.obstacle();
+  if (context.now < context.challenged_until && election.steerer() == 0) {
+    return Wait{"members hear this server, but know its name at another address",
+                "stop the server there: this one takes its place once that one doesn't answer"};
+  }
   if (!store.on_roster()) return as_outsider(store);
   if (context.misplaced()) {
     return Wait{fmt::format("the roster has this server in site '{}', but its server.toml says "

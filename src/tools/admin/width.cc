@@ -17,12 +17,12 @@ NamedParts named_parts(const WidthParts& parts) {
 
 std::string_view meaning_of(std::string_view part) {
   static const std::map<std::string_view, std::string_view> meanings{
-      {"geography", "the distance between servers; their sites' coordinates narrow it"},
+      {"geography", "the distance between servers, as round trips and floors bound it"},
       {"frame_age", "drift since the last steering frame; frame_ms sets it"},
       {"takeover", "drift while no steering frame came"},
       {"hop", "the round trip from a server that is no anchor to the anchors"},
       {"poll_age", "drift since that server asked the anchors"},
-      {"recovery", "left from an outage or a recovery"},
+      {"recovery", "left from an outage, a change of sites or routes, or a recovery"},
       {"host_hop", "the round trip from this host to its servers"},
       {"servers_apart",
        "the offset between this host's servers, or drift while they gave nothing narrower"},

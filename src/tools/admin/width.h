@@ -19,7 +19,7 @@ std::string_view meaning_of(std::string_view part);
 // How long the steerer needs to take `excess` off a half-width.
 Duration time_to_slew(Duration excess, const Era& era);
 
-// "109 ms is left from an outage or a recovery, and will be slewed away in about 12 min". Empty if
+// "109 ms is left from an outage, ..., and will be slewed away in about 12 min". Empty if
 // there is none to speak of.
 std::string recovery_text(const WidthParts& parts, const Era& era);
 

@@ -11,6 +11,29 @@ std::string_view from_line(const Block& block, uint32_t line) {
   return text;
 }
 
+// What the first bytes of a file that is no text show it to be.
+std::string_view kind_of_binary(std::string_view start) {
+  using namespace std::string_view_literals;
+  const auto starts = [&](auto... marks) { return (start.starts_with(marks) || ...); };
+  const auto all_nul = [&](size_t first) {
+    for (size_t at = first; at < start.size(); at += 2) {
+      if (start[at] != '\0') return false;
+    }
+    return true;
+  };
+  if (starts("\0\0\0\0"sv)) {
+    return "It begins with a hole, as a log does that was truncated under a writer that doesn't "
+           "append. Take the hole out with `tr -d '\\0'`, and have the writer append";
+  }
+  if (starts("\xFF\xFE"sv, "\xFE\xFF"sv) || all_nul(0) || all_nul(1))
+    return "It looks like UTF-16 or UTF-32; save it as UTF-8";
+  if (starts("PK\3\4"sv, "\xD0\xCF\x11\xE0"sv))
+    return "It is a workbook or a ZIP archive; save it as UTF-8 CSV, or unpack it";
+  if (starts("\x1F\x8B"sv, "\x28\xB5\x2F\xFD"sv, "\xFD\x37zXZ"sv, "BZh"sv))
+    return "It is compressed; unpack it";
+  return "What it is instead is not known";
+}
+
 }  // namespace
 
 bool Source::shows_format(std::string_view text) {
@@ -33,11 +56,8 @@ Result<> Source::find_format(std::string_view& text, const FieldNames& names) {
   std::string_view rest = text;
   std::string_view first;
   while (first.empty() && !rest.empty()) first = trimmed(take_line(rest));
-  if (text.substr(0, 64).find('\0') != std::string_view::npos)
-    return fail(
-        "this has NUL bytes, so it is not UTF-8 text. Save a UTF-16 file or a workbook as UTF-8 "
-        "CSV, and unpack "
-        "a compressed one");
+  if (const auto start = text.substr(0, 64); start.find('\0') != std::string_view::npos)
+    return fail("this has NUL bytes, so it is not UTF-8 text. {}", kind_of_binary(start));
   if (first == "[" || (first.starts_with('[') && trimmed(first.substr(1)).starts_with('{')))
     return fail(
         "this is a JSON array. `jq -c '.[]'` turns it into one object a line; use jq 1.7 "
