@@ -107,6 +107,33 @@ TEST(Stopping, AServerThatIsNotReadyIsStillNeededAsALinkOrAsOneOfTwo) {
   EXPECT_EQ(judge_stopping(view, "e1").verdict, yes);
 }
 
+TEST(Stopping, ASiteNeedsEachOfItsFewestSources) {
+  ClusterView view = all_ready();
+  view.roster.settings.feature_level = kDeclaredSitesLevel;
+  EXPECT_FALSE(site_needs(view, "e1"));
+  EXPECT_TRUE(site_needs(view, "w1"));
+  view.statuses[id_of("w1")].wait.emplace();
+  EXPECT_TRUE(site_needs(view, "w1"));
+  view.statuses[id_of("w1")].span.reset();
+  EXPECT_FALSE(site_needs(view, "w1"));
+  view.roster.settings.unmasked_sites = {"west"};
+  EXPECT_FALSE(site_needs(view, "w2"));
+  view.roster.members.erase(view.roster.members.begin() + 3);
+  EXPECT_TRUE(site_needs(view, "w2"));
+  view.roster.settings.unmasked_sites.clear();
+  EXPECT_FALSE(site_needs(view, "w2"));  // it only votes
+}
+
+TEST(Stopping, AServerWaitsUntilItsPeersHaveTheTimeOfTheirSite) {
+  ClusterView view = all_ready();
+  for (const char* name : {"e1", "e2"}) view.statuses[id_of(name)].scopes = {{Scope::site}};
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, needed);
+  EXPECT_EQ(judge_stopping(view, "e1").lacking, "e3");
+  EXPECT_EQ(judge_stopping(view, "e3").verdict, in_turn);
+  view.statuses[id_of("e3")].scopes = {{Scope::site}};
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, in_turn);
+}
+
 TEST(Stopping, OnlyARosterWithASteererShowsThatAServerIsNoMember) {
   ClusterView view = all_ready();
   EXPECT_EQ(judge_stopping(view, "newer").verdict, yes);

@@ -17,4 +17,4 @@ Addresses alone would not do, since all servers may move. History alone would no
 **What can't be closed.** Without that note, as in a pod or on a machine that last looked before the removal, a stray beside a silent cluster answers exactly as a cluster
 that has been recovered. Nor can an old disk at a present member's address be told from that member.
 
-**Tests.** The case `change_reaches_only_a_stray`; and `change_reaches_unnoted_stray`, which is expected to fail.
+**Tests.** The case `change_reaches_only_a_stray`; and `change_reaches_unnoted_stray`, which was [fixed later](change-reaches-unnoted-stray.md).

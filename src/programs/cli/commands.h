@@ -86,11 +86,18 @@ struct MemberOptions : AdminOptions {
   std::string address;
   std::string wan_address;
   std::string dir;
-  std::vector<std::string> staying;
-  std::string published;
   bool no_files = false;
   bool files_only = false;
   bool if_present = false;
+};
+
+struct WaitToStopOptions {
+  std::string config = kDefaultAdminConfig;
+  std::optional<Duration> timeout;
+  std::string name;
+  std::vector<std::string> staying;
+  std::string published;
+  bool allow_site_outage = false;
 };
 
 struct TransferOptions : AdminOptions {
@@ -147,7 +154,7 @@ void run_hosts(const HostsOptions& options);
 void run_member_list(const AdminOptions& options);
 void run_member_add(const MemberOptions& options);
 void run_member_remove(const MemberOptions& options);
-void run_member_wait_to_stop(const MemberOptions& options);
+void run_member_wait_to_stop(const WaitToStopOptions& options);
 void run_transfer(const TransferOptions& options);
 void run_found(const AdminOptions& options);
 void run_recover(const RecoverOptions& options);

@@ -64,14 +64,15 @@ void forget(const HostsOptions& options, const CensusTarget& target, Census& cen
 }  // namespace
 
 void run_hosts(const HostsOptions& options) {
+  const bool forgetting = options.forget_silent || !options.forget.empty();
   Session session(options);
+  if (!forgetting) session.only_read();
   const ClusterView view = session.achieve(Look{});
   const CensusTarget target = session.census_target(view);
   Census census = or_stop(take_census(target, options.all), own_failure());
   const bool cut_short = !census.unanswered.empty();
   const auto lost = lost_sites(census, view.roster);
   for (const Member& member : view.silent()) census.unanswered.push_back(member.name);
-  const bool forgetting = options.forget_silent || !options.forget.empty();
   if (forgetting) forget(options, target, census);
   const auto warnings = census_warnings(census, view.roster);
   if (options.json) {

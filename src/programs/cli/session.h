@@ -21,8 +21,13 @@ class Session {
 
   // All operations share the command's one timeout, until `restart_timeout`.
   AdminResult run(Goal goal);
-  // Otherwise a view of strays is an error.
+  // Otherwise a view of strays, or an `unvouched` one, is an error.
   void show_strays() { shows_strays_ = true; }
+  // For a command that changes nothing. An `unvouched` view then only gets a warning.
+  Session& only_read() {
+    only_reads_ = true;
+    return *this;
+  }
   const Latest& latest() const { return seen_.latest; }
   // The servers that answer are the cluster from now on, whatever they lack.
   void take_for_cluster(ClusterView& view);
@@ -64,6 +69,7 @@ class Session {
   std::optional<std::string> unreadable_;  // why `seen_` began empty
   bool warned_ = false;
   bool shows_strays_ = false;
+  bool only_reads_ = false;
   AdminClient client_{{}};
 };
 

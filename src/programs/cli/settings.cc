@@ -104,7 +104,7 @@ void check_withdrawals(const std::vector<std::string>& withdrawn, const Roster& 
 }  // namespace
 
 void run_settings_show(const AdminOptions& options) {
-  const ClusterView view = Session(options).achieve(Look{Survey::Extent::steerer});
+  const ClusterView view = Session(options).only_read().achieve(Look{Survey::Extent::steerer});
   if (view.steerer() == nullptr)
     warn("no steerer is in office, so these settings may be out of date");
   show(view.roster.settings, options.json);

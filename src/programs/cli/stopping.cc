@@ -50,7 +50,12 @@ bool seat_is_needed(const ClusterView& view, const Member& self) {
 
 // From the configuration each time, so that a cluster whose names are gone counts as gone. The
 // chart's pods keep no admin.toml.seen.
-std::optional<ClusterView> look(const Path& config, std::set<std::string>& members_ever) {
+std::optional<ClusterView> look(const Path& config, const std::string& name,
+                                std::set<std::string>& members_ever) {
+  // Servers that may be strays can speak for one of themselves, but not say that it was removed.
+  const auto usable = [&](const AdminResult& view) {
+    return view && !view->strays && (!view->unvouched || view->roster.find(id_of(name)) != nullptr);
+  };
   Seen seen;
   auto target = load_admin_target(config, [&](ClusterId cluster) {
     seen = load_seen(weakly_canonical(config), cluster).value_or(Seen{});
@@ -60,13 +65,13 @@ std::optional<ClusterView> look(const Path& config, std::set<std::string>& membe
   if (!target) return std::nullopt;
   target->latest = seen.latest;
   const AdminResult view = AdminClient(*target).run(Look{Survey::Extent::links}, kLongestLook);
-  if (!view || view->strays) return std::nullopt;
+  if (!usable(view)) return std::nullopt;
   members_ever.merge(seen.names);
   for (const Member& member : view->roster.members) members_ever.insert(member.name);
   if (cuts_in(*view).empty()) return *view;
   // It takes a while to be sure of a cut, and meanwhile another server may have had its turn.
   AdminResult fresh = AdminClient(*target).run(Look{}, kLongestLook);
-  if (!fresh || fresh->strays) return std::nullopt;
+  if (!usable(fresh)) return std::nullopt;
   for (auto& [server, status] : fresh->statuses) {
     if (const ServerStatus* probed = view->status_of(server)) status.unheard = probed->unheard;
   }
@@ -130,7 +135,7 @@ Spare judge_unseen(const Path& config) {
   return {Spare::Verdict::of_no_use};
 }
 
-void reject_bad_input(const MemberOptions& options) {
+void reject_bad_input(const WaitToStopOptions& options) {
   or_reject(load_admin_keys(or_reject(load_admin_config(options.config)).keys));
   for (const std::string& name : options.staying) or_reject(split_host(name));
   if (!options.published.empty()) or_reject(split_host(options.published));
@@ -139,7 +144,7 @@ void reject_bad_input(const MemberOptions& options) {
 bool is_denied(const std::string& name) { return !resolve(name) && !awaits_name_server(name); }
 
 // DNS denies a name that has no nodes just as one that has been withdrawn.
-bool nobody_stays(const MemberOptions& options) {
+bool nobody_stays(const WaitToStopOptions& options) {
   return !options.staying.empty() && std::ranges::all_of(options.staying, is_denied) &&
          (options.published.empty() || resolve(options.published));
 }
@@ -152,11 +157,85 @@ bool is_one_of_last_two_sources(const Roster& roster, const Member& self) {
   return roster.members_in(self.site_id()) == 2 && !rest.any_site_gives_time();
 }
 
-// A name that was never a member's may be another spelling of one that is needed.
-void let_stop(const std::string& name, const std::set<std::string>& members_ever,
-              const Roster& roster) {
-  if (!members_ever.contains(name)) throw Stop(ExitCode::failed, no_such_server(name, roster));
+bool gives_time(const ClusterView& view, const Member& member, Scope scope) {
+  const auto time =
+      view.serves(member.id()) ? time_in(*view.status_of(member.id()), scope) : std::nullopt;
+  return time && time->span.half_width() <= view.status_of(member.id())->era.refuse;
+}
+
+// A server that is ready may have yet to get the time of its site's or its region's scope. This is
+// one whose site would have too few sources in a scope if `self` stopped first.
+const Member* source_to_wait_for(const ClusterView& view, const Member& self) {
+  for (const Scope scope : kScopes) {
+    if (!gives_time(view, self, scope)) continue;
+    size_t sources = 0;
+    const Member* lacking = nullptr;
+    for (const Member& member : view.roster.members) {
+      if (member.site != self.site || member.name == self.name) continue;
+      if (gives_time(view, member, scope)) {
+        ++sources;
+      } else {
+        lacking = &member;
+      }
+    }
+    // With fewer, the site has no time in this scope as it is.
+    if (lacking != nullptr && sources + 1 == view.roster.sources_needed(self.site_id()))
+      return lacking;
+  }
+  return nullptr;
+}
+
+// A site's outage is refused only now, in the server's turn, for a caller that goes on whatever the
+// answer is, as a kubelet does.
+void let_stop(const WaitToStopOptions& options, const std::set<std::string>& members_ever,
+              const ClusterView& view) {
+  const std::string& name = options.name;
+  // A name that was never a member's may be another spelling of one that is needed.
+  if (!members_ever.contains(name)) throw Stop(ExitCode::failed, no_such_server(name, view.roster));
+  if (site_needs(view, name)) {
+    const std::string outage = fmt::format(
+        "site {} gives no time while {} is down: its hosts take cluster time from another site, if "
+        "there is one, and widen in their site's scope",
+        view.roster.find(id_of(name))->site, name);
+    if (!options.allow_site_outage) {
+      stop(ExitCode::failed, "{}.\nAdd a server to that site, or accept this with {}.", outage,
+           "--allow-site-outage");
+    }
+    warn(outage);
+  }
   say("{} may stop.", name);
+}
+
+std::string what_it_waits_for(bool cluster_answers, const Spare& spare) {
+  if (!cluster_answers) return "the cluster to answer";
+  if (spare.verdict == Spare::Verdict::needed) return spare.lacking + " to be ready";
+  return spare.verdict == Spare::Verdict::in_turn ? "its turn" : "proof that it isn't serving";
+}
+
+class Timeout {
+ public:
+  explicit Timeout(std::optional<Duration> length) {
+    if (!length) return;
+    end_ = std::chrono::steady_clock::now() + *length;
+    limit_look_ups(*length / 2);
+  }
+
+  // Stops the command if the time is up by then.
+  void sleep(Duration pause, const std::string& name, bool cluster_answers,
+             const Spare& spare) const {
+    std::this_thread::sleep_until(std::min(std::chrono::steady_clock::now() + pause, end_));
+    if (std::chrono::steady_clock::now() < end_) return;
+    stop(ExitCode::unavailable, "timed out while {} waited for {}", name,
+         what_it_waits_for(cluster_answers, spare));
+  }
+
+ private:
+  std::chrono::steady_clock::time_point end_ = std::chrono::steady_clock::time_point::max();
+};
+
+[[noreturn]] void give_up(const std::string& name, bool cluster_answers) {
+  stop(ExitCode::unavailable, "{}, so there is nothing to wait for",
+       cluster_answers ? name + " is not ready or not found" : "the cluster doesn't answer");
 }
 
 }  // namespace
@@ -185,9 +264,17 @@ Spare judge_stopping(const ClusterView& view, const std::string& name) {
     return {Spare::Verdict::needed, "a third server in site " + self->site};
   if (seated && has(bridges_in(view), name))
     return {Spare::Verdict::needed, "every link between the other servers"};
+  if (const Member* source = source_to_wait_for(view, *self))
+    return {Spare::Verdict::needed, source->name};
   if (other == members.end()) return {ready ? Spare::Verdict::in_turn : Spare::Verdict::yes};
   const bool needed = ready || seat_is_needed(view, *self);
   return {needed ? Spare::Verdict::needed : Spare::Verdict::of_no_use, other->name, seated};
+}
+
+bool site_needs(const ClusterView& view, const std::string& name) {
+  const Member* self = view.roster.find(id_of(name));
+  return self != nullptr && view.serves(self->id()) &&
+         view.roster.members_in(self->site_id()) == view.roster.sources_needed(self->site_id());
 }
 
 bool has_turn(const Roster& roster, const std::string& name, ClusterTime now) {
@@ -201,7 +288,7 @@ Duration pause_for_turn(const Roster& roster, const std::string& name, ClusterTi
   return left < look_takes + 2 * kBetweenLooks ? left : kBetweenLooks;
 }
 
-void run_member_wait_to_stop(const MemberOptions& options) {
+void run_member_wait_to_stop(const WaitToStopOptions& options) {
   using std::chrono::steady_clock;
   // Counted from the end of a look, since one that waits for DNS may itself outlast the limit.
   Lasting down{kDownForCertainAfter};
@@ -210,12 +297,13 @@ void run_member_wait_to_stop(const MemberOptions& options) {
   std::string told;
   std::set<std::string> members_ever;
   SettledTurns turns;
+  const Timeout timeout(options.timeout);
   reject_bad_input(options);
   while (true) {
     const auto began = steady_clock::now();
     const bool none_stays = nobody_stays(options);
     const ClusterTime wall{std::chrono::system_clock::now().time_since_epoch()};
-    const auto view = look(options.config, members_ever);
+    const auto view = look(options.config, options.name, members_ever);
     const Spare spare = view ? judge_stopping(*view, options.name) : judge_unseen(options.config);
     const auto now = steady_clock::now();
     const bool settled = view && turns.see(view->roster, now);
@@ -224,21 +312,21 @@ void run_member_wait_to_stop(const MemberOptions& options) {
     const bool its_turn = settled && time && has_turn(view->roster, options.name, *time);
     if (down.see(spare.verdict == Spare::Verdict::yes, now) ||
         (its_turn && spare.verdict == Spare::Verdict::in_turn)) {
-      let_stop(options.name, members_ever, view->roster);
+      let_stop(options, members_ever, *view);
       return;
     }
     if (of_no_use.see(spare.verdict == Spare::Verdict::of_no_use, now) &&
         (its_turn || !spare.takes_turns())) {
-      stop(ExitCode::unavailable, "{} is not ready or not found, so there is nothing to wait for",
-           options.name);
+      give_up(options.name, view.has_value());
     }
     if (all_stopping.see(none_stays, now))
       stop(ExitCode::unavailable, "all servers are stopping, so there is nothing to wait for");
     if (spare.verdict == Spare::Verdict::needed && spare.lacking != told) {
       note(fmt::format("Waiting for {} to be ready.", told = spare.lacking));
     }
-    std::this_thread::sleep_for(
-        time ? pause_for_turn(view->roster, options.name, *time, now - began) : kBetweenLooks);
+    const Duration pause =
+        time ? pause_for_turn(view->roster, options.name, *time, now - began) : kBetweenLooks;
+    timeout.sleep(pause, options.name, view.has_value(), spare);
   }
 }
 

@@ -27,6 +27,10 @@ struct Spare {
 
 Spare judge_stopping(const ClusterView& view, const std::string& name);
 
+// Whether the server gives time in a site that has too few members to give any without it. No wait
+// mends that.
+bool site_needs(const ClusterView& view, const std::string& name);
+
 // Each member has one second in every few, by the cluster's time. The gaps leave it time to stop.
 bool has_turn(const Roster& roster, const std::string& name, ClusterTime now);
 

@@ -1,5 +1,6 @@
 #include "tools/admin/client.h"
 
+#include "common/base/vectors.h"
 #include "platform/config/key_files.h"
 #include "platform/config/node_config.h"
 #include "platform/os/entropy.h"
@@ -9,6 +10,70 @@ namespace sc {
 namespace {
 
 LocalTime steady_now() { return LocalTime{std::chrono::steady_clock::now().time_since_epoch()}; }
+
+// A seed may be a load balancer, which gives each flow to one server, and that one may be dead or
+// know nothing. So until a roster has come, an operation tries further source ports. It then keeps
+// the one on which that came.
+class Ports {
+ public:
+  explicit Ports(std::shared_ptr<CommandSocket> first) : ports_{{std::move(first)}} {}
+
+  const std::shared_ptr<CommandSocket>& newest() const { return ports_.back().socket; }
+
+  // Empties the queues, so that a pause of this process makes no server look silent.
+  void receive(Operation& operation, const AdminKeys& keys, std::vector<Outgoing>& sends) {
+    for (Port& port : ports_) {
+      drain(port, operation, keys, sends);
+      if (settled_ || !operation.has_roster()) continue;
+      settled_ = true;
+      ports_ = {Port(port)};
+      return;
+    }
+    if (settled_ || steady_now() < next_port_ || ports_.size() == kMostPorts) return;
+    next_port_ = steady_now() + kBetweenPorts;
+    if (auto opened = CommandSocket::open()) ports_.push_back({std::move(*opened)});
+  }
+
+  void send(const Outgoing& outgoing, const AdminKeys& keys) const {
+    for (const Port& port : ports_) {
+      if (port.answered || port.socket == newest())
+        port.socket->send(outgoing.to, outgoing.bytes, keys);
+    }
+  }
+
+  void wait(Duration timeout) const {
+    auto fds =
+        mapped(ports_, [](const Port& port) { return pollfd{port.socket->fd(), POLLIN, 0}; });
+    wait_for(fds, timeout);
+  }
+
+ private:
+  static constexpr Duration kBetweenPorts = 250ms;
+  static constexpr size_t kMostPorts = 12;
+
+  struct Port {
+    std::shared_ptr<CommandSocket> socket;
+    bool answered = false;
+  };
+
+  void drain(Port& port, Operation& operation, const AdminKeys& keys,
+             std::vector<Outgoing>& sends) {
+    for (bool more = true; more;) {
+      const auto batch = port.socket->receive(buffer_);
+      for (const Received& packet : batch) {
+        if (port.socket->take_pass(packet, keys)) operation.on_sign_of_life(steady_now());
+        operation.on_packet(packet.bytes, steady_now(), sends);
+        port.answered = true;
+      }
+      more = batch.size() == buffer_.capacity() && steady_now() <= operation.deadline();
+    }
+  }
+
+  std::vector<Port> ports_;
+  ReceiveBuffer buffer_{64};
+  LocalTime next_port_ = steady_now() + kBetweenPorts;
+  bool settled_ = false;
+};
 
 }  // namespace
 
@@ -31,29 +96,21 @@ AdminResult AdminClient::run(Goal goal, Duration timeout) {
     if (!opened) return tl::unexpected(AdminError{AdminError::Kind::no_answer, opened.error()});
     socket = std::move(*opened);
   }
-  ReceiveBuffer buffer(64);
+  Ports ports(std::move(socket));
   Operation operation(target_, std::move(goal), random_u64(), steady_now(), timeout);
   std::vector<Outgoing> sends;
   while (true) {
-    // The queue is emptied first, so that a pause of this process makes no server look silent.
-    for (auto batch = socket->receive(buffer); !batch.empty(); batch = socket->receive(buffer)) {
-      for (const Received& packet : batch) {
-        if (socket->take_pass(packet, target_.keys)) operation.on_sign_of_life(steady_now());
-        operation.on_packet(packet.bytes, steady_now(), sends);
-      }
-      if (batch.size() < buffer.capacity() || steady_now() > operation.deadline()) break;
-    }
+    ports.receive(operation, target_.keys, sends);
     operation.on_timer(steady_now(), sends);
     if (const auto& result = operation.result()) {
       if (*result) {
         target_.learn_from(**result);
-        socket_ = std::move(socket);
+        socket_ = ports.newest();
       }
       return *result;
     }
-    for (const Outgoing& outgoing : sends) socket->send(outgoing.to, outgoing.bytes, target_.keys);
-    sends.clear();
-    wait_readable(socket->fd(), std::max(operation.next_timer() - steady_now(), 0ns));
+    for (const Outgoing& outgoing : std::exchange(sends, {})) ports.send(outgoing, target_.keys);
+    ports.wait(std::max(operation.next_timer() - steady_now(), 0ns));
   }
 }
 

@@ -25,7 +25,10 @@ class AdminClient {
   AdminResult run(Goal goal, Duration timeout);
   const AdminKeys& keys() const { return target_.keys; }
   void set_keys(KeyRing ring) { target_.keys.ring = std::move(ring); }
-  void set_latest(Latest latest) { target_.latest = std::move(latest); }
+  void set_latest(Latest latest) {
+    target_.latest = std::move(latest);
+    target_.needs_vouching = true;
+  }
   // That of the last operation, if it went well. The next one uses it too, so that a command takes
   // one entry in each firewall on the way.
   const std::shared_ptr<CommandSocket>& socket() const { return socket_; }

@@ -62,6 +62,9 @@ Latest Latest::of(const ClusterView& view) {
   for (const Member& member : view.roster.members)
     latest.addresses.insert({member.address.text(), member.wan_address.text()});
   for (const quorum::Branch& past : history.all_branches()) {
+    // The steerer may have yet to mark its own `recover` as saved.
+    if (past.resumed_in == history.forced_in && history.forced_in != 0)
+      latest.saved = std::max(latest.saved, past.from + 1);
     if (past.from < latest.saved) latest.branch = past.resumed_in;
   }
   return latest;
@@ -94,7 +97,7 @@ void Survey::adopt(Roster roster, std::vector<AddressedRequest>& out) {
   for (const Member& member : view_.roster.members) {
     if (answers_.contains(member.id())) {
       view_.statuses[member.id()] = answer_of(member.id()).status;
-      if (!in_doubt(member)) continue;
+      if (has_answered_at_home(member)) continue;
     }
     // The client doesn't know which site it stands in, so it tries both ways.
     for (const Address& address : {member.address, member.wan_address}) {
@@ -121,12 +124,14 @@ const Survey::Answer& Survey::answer_of(ServerId server) const {
   return std::ranges::max_element(first, last, {}, claim)->second;
 }
 
-bool Survey::in_doubt(const Member& member) const {
-  const auto answered_there = [&](const Contact& contact) {
+bool Survey::has_answered_at_home(const Member& member) const {
+  return std::ranges::any_of(contacts_, [&](const Contact& contact) {
     return contact.round_trip && is_at(member, contact.address);
-  };
-  if (!answers_.contains(member.id()) || std::ranges::any_of(contacts_, answered_there))
-    return false;
+  });
+}
+
+bool Survey::in_doubt(const Member& member) const {
+  if (!answers_.contains(member.id()) || has_answered_at_home(member)) return false;
   const Answer* source = best_informed();
   const Answer& answer = answer_of(member.id());
   return source != nullptr && source != &answer && !answer.agrees_with(*source);
@@ -141,6 +146,7 @@ void Survey::note_outsiders() {
   view_.rival = rival != nullptr ? std::optional{contacts_[rival->contact].address} : std::nullopt;
   view_.rival_steers = rival != nullptr && rival->status.standing == Standing::steering;
   view_.strays = shows_strays();
+  view_.unvouched = view_.strays ? std::nullopt : unvouched();
   for (const ServerId member : std::views::keys(view_.statuses))
     view_.round_trip = std::max(view_.round_trip, round_trip_to(member));
 }
@@ -155,6 +161,27 @@ bool Survey::shows_strays() const {
   const Answer* source = best_informed();
   if (source == nullptr || latest_.saved == 0 || view_.statuses.empty()) return false;
   return lacks(source->history, latest_) && std::ranges::none_of(view_.roster.members, is_latest);
+}
+
+// An ordinary change needs a majority of the roster before it, so a history that only such changes
+// have continued is the cluster's. A `recover` or a restore rests on a word, which may have been
+// about strays. With no note of the cluster, the seeds say where it is.
+std::optional<std::set<std::string>> Survey::unvouched() const {
+  const Answer* source = best_informed();
+  if (source == nullptr) return std::nullopt;
+  const quorum::ChangeHistory& history = source->history;
+  if (latest_.addresses.empty()) {
+    const auto silent = history.forced_in != 0 ? silent_outsiders() : std::set<std::string>{};
+    return silent.empty() ? std::nullopt : std::optional(silent);
+  }
+  std::set<std::string> left_out = latest_.addresses;
+  for (const Member& member : view_.roster.members) {
+    left_out.erase(member.address.text());
+    left_out.erase(member.wan_address.text());
+  }
+  const bool broken =
+      history.forced_in > latest_.branch || (lacks(history, latest_) && !left_out.empty());
+  return broken ? std::optional(left_out) : std::nullopt;
 }
 
 bool Survey::is_among_latest(const Answer& answer) const {
@@ -276,7 +303,11 @@ void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now
     entry = answers_.emplace(status.id, std::move(answer));
     last_news_ = now;
   } else {
-    answer.contact = entry->second.contact;
+    // Any other address may be a load balancer's, and lead to another server next time.
+    const Member* member = view_.roster.find(status.id);
+    if (member == nullptr || is_at(*member, contacts_[entry->second.contact].address) ||
+        !is_at(*member, contacts_[contact].address))
+      answer.contact = entry->second.contact;
     entry->second = std::move(answer);
   }
   if (view_.roster.find(status.id) != nullptr) view_.statuses[status.id] = status;
@@ -321,13 +352,14 @@ const Survey::Answer* Survey::best_informed() const {
 }
 
 // Strays can make a majority among themselves, and only a seed outside their roster shows them up.
-bool Survey::outsiders_have_answered() const {
-  return std::ranges::all_of(contacts_, [&](const Contact& contact) {
-    return answers_.contains(contact.server) ||
-           std::ranges::any_of(view_.roster.members, [&](const Member& member) {
-             return is_at(member, contact.address);
-           });
-  });
+std::set<std::string> Survey::silent_outsiders() const {
+  std::set<std::string> silent;
+  for (const Contact& contact : contacts_) {
+    const auto is_there = [&](const Member& member) { return is_at(member, contact.address); };
+    if (!answers_.contains(contact.server) && std::ranges::none_of(view_.roster.members, is_there))
+      silent.insert(contact.address.text());
+  }
+  return silent;
 }
 
 std::optional<Address> Survey::outside_source() const {
@@ -373,7 +405,7 @@ bool Survey::complete() const {
   if (view_.steerer() == nullptr || view_.strays || expects_rival_) return false;
   return roster_current() &&
          (view_.statuses.size() == view_.roster.members.size() || extent_ == Extent::steerer) &&
-         (has(known_members_, view_.steerer()->id()) || outsiders_have_answered()) &&
+         (has(known_members_, view_.steerer()->id()) || silent_outsiders().empty()) &&
          links_are_sound(view_) &&
          std::ranges::none_of(view_.roster.members,
                               [&](const Member& member) { return in_doubt(member); });

@@ -59,6 +59,8 @@ class Survey {
   bool complete() const;
   // That, or the rest is overdue. Never true while no server has given a roster.
   bool finished(LocalTime now) const;
+  // Whether `view()` has the roster of the best informed server that has answered.
+  bool roster_current() const;
   bool heard_any() const { return !answers_.empty(); }
   // Where a server answered that tells no history, as before 0.4.0. Such a one counts as silent.
   const std::optional<Address>& too_old() const { return too_old_; }
@@ -98,9 +100,11 @@ class Survey {
 
   Split split() const;
   bool shows_strays() const;
+  std::optional<std::set<std::string>> unvouched() const;
   bool is_among_latest(const Answer& answer) const;
   // The one that speaks for a name under which some server has answered.
   const Answer& answer_of(ServerId server) const;
+  bool has_answered_at_home(const Member& member) const;
   // Whether its answer may be a stray's, while it has given none at its own address.
   bool in_doubt(const Member& member) const;
   bool add_contact(const Address& address, ServerId server);
@@ -113,8 +117,8 @@ class Survey {
                  std::vector<AddressedRequest>& out);
   void on_page(const RosterPage& page, LocalTime now, std::vector<AddressedRequest>& out);
   const Answer* best_informed() const;
-  bool outsiders_have_answered() const;
-  bool roster_current() const;
+  // The addresses outside the roster at which nobody has answered.
+  std::set<std::string> silent_outsiders() const;
   // The shortest round trip to any server.
   Duration nearest() const;
   // How long a member that runs may take to answer.

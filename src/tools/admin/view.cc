@@ -160,7 +160,8 @@ Wait inferred_wait(const ClusterView& view) {
                         first.name, first.site)};
   }
   if (view.statuses.size() >= view.majority()) {
-    return {"no steerer has a majority yet", "nothing: an election takes under a second"};
+    return {"no steerer has a majority yet, and no server gives a reason",
+            "look again, since an election takes under a second; if it lasts, read their logs"};
   }
   return {fmt::format("only {} of {} servers answer, and a majority is {}", view.statuses.size(),
                       view.roster.members.size(), view.majority()),
@@ -353,6 +354,16 @@ std::optional<Wait> stray_wait(const ClusterView& view) {
               "`.latest` file beside admin.toml"};
 }
 
+std::optional<Wait> unvouched_wait(const ClusterView& view) {
+  if (!view.unvouched) return std::nullopt;
+  return Wait{
+      fmt::format("the servers that answer have gone on from a `recover` or from old disks{}{}, "
+                  "and this machine can't tell them from strays",
+                  view.unvouched->empty() ? "" : " without ", fmt::join(*view.unvouched, ", ")),
+      "if they are the cluster, vouch for that with `spanclock recover`, and put only members "
+      "among the seeds; otherwise start or reconnect the cluster's servers"};
+}
+
 std::vector<SharedWait> summarize_waits(const ClusterView& view) {
   std::vector<SharedWait> waits;
   if (const auto split = split_wait(view)) waits.push_back({*split});
@@ -433,6 +444,8 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
     warnings.push_back(fmt::format("{} has raised {} alarm(s) since it started: see its log",
                                    member.name, status->alarms));
   }
+  if (const auto wait = unvouched_wait(view); wait && view.steerer() != nullptr)
+    warnings.push_back(fmt::format("changes are refused, since {}; {}", wait->why, wait->remedy));
   std::ranges::move(oscillator_warnings(view), std::back_inserter(warnings));
   if (const auto silent = mapped(view.silent(), &Member::name); !silent.empty())
     warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));

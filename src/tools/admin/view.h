@@ -25,6 +25,9 @@ struct ClusterView {
   bool rival_steers = false;
   // None of the latest members answers, and these servers lack a change that those had saved.
   bool strays = false;
+  // They may be strays: they have gone on from a `recover`, or from old disks, that this machine
+  // has not seen. It holds the addresses known here that they go without, which may be none.
+  std::optional<std::set<std::string>> unvouched;
 
   const ServerStatus* status_of(ServerId server) const;
   bool answered(ServerId server) const { return statuses.contains(server); }
@@ -96,6 +99,9 @@ std::optional<Wait> split_wait(const ClusterView& view);
 
 // If the view is of `strays`.
 std::optional<Wait> stray_wait(const ClusterView& view);
+
+// If the view is `unvouched`. Only changes wait for that.
+std::optional<Wait> unvouched_wait(const ClusterView& view);
 
 std::vector<SharedWait> summarize_waits(const ClusterView& view);
 

@@ -84,6 +84,7 @@ spec:
                   - -c
                   - >-
                     echo ${$} > /tmp/waiting; exec spanclock member wait-to-stop "$POD"
+                    {{- if lt (int $site.servers) 3 }} --allow-site-outage{{ end }}
                     {{- $domain := printf "%s.svc.%s" $.Release.Namespace $.Values.clusterDomain }}
                     --staying {{ $.Release.Name }}-staying.{{ $domain }} --staying {{ $.Release.Name }}-agents.{{ $domain }}
                     --published {{ $.Release.Name }}-published.{{ $domain }}
