@@ -9,6 +9,8 @@ if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
 endif()
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+# Without it, GCC inlines no function of position-independent code into its neighbours.
+add_compile_options(-fno-semantic-interposition)
 if(SPANCLOCK_SANITIZE)
   add_compile_options(-fsanitize=${SPANCLOCK_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "common/base/check.h"
 #include "common/time/units.h"
 
 namespace sc {
@@ -13,7 +14,10 @@ class Scale {
  public:
   constexpr Scale() = default;
   // The factor numerator / denominator, which must lie between 0.9 and 1.1.
-  Scale(__int128_t numerator, __int128_t denominator);
+  Scale(__int128_t numerator, __int128_t denominator) {
+    const __int128_t scaled = (numerator - denominator) * (__int128_t{1} << 64);
+    excess_ = static_cast<int64_t>(scaled / denominator - (scaled % denominator < 0 ? 1 : 0));
+  }
 
   // Never above the exact product, and at most 3 ns below it.
   Duration down(Duration d) const {
@@ -42,8 +46,22 @@ inline constexpr uint32_t kLargestPpm = 10'000;
 // With rho = oscillator_ppm and beta = slew_ppm.
 struct Rates {
   Rates() = default;
-  // Both at most kLargestPpm.
-  Rates(uint32_t oscillator_ppm, uint32_t slew_ppm);
+  // Both at most kLargestPpm. Inline, so that a caller pays only for the divisions that it uses.
+  [[gnu::always_inline]] Rates(uint32_t oscillator_ppm, uint32_t slew_ppm) {
+    constexpr __int128_t kOne = 1'000'000;
+    check(oscillator_ppm <= kLargestPpm && slew_ppm <= kLargestPpm, "rates are in range");
+    const __int128_t under = kOne - oscillator_ppm;
+    const __int128_t over = kOne + oscillator_ppm;
+    const __int128_t slow = under * (kOne - slew_ppm);
+    const __int128_t fast = over * (kOne + slew_ppm);
+    real_per_tick = {{kOne, over}, {kOne, under}};
+    cluster_per_real = {{slow, kOne * kOne}, {fast, kOne * kOne}};
+    real_per_cluster = {{kOne * kOne, fast}, {kOne * kOne, slow}};
+    cluster_per_tick = {{slow, kOne * over}, {fast, kOne * under}};
+    held_per_tick = {{kOne - slew_ppm, kOne}, {kOne + slew_ppm, kOne}};
+    held_per_real = {{over * (kOne - slew_ppm), kOne * kOne},
+                     {under * (kOne + slew_ppm), kOne * kOne}};
+  }
 
   // How far two sound counters can part while one of them advances by `ticks`.
   Duration parting(Duration ticks) const {

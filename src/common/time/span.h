@@ -50,7 +50,7 @@ struct Era {
   uint32_t slew_ppm = 0;
   Duration refuse{};  // reads fail past this half-width
 
-  Rates rates() const { return {oscillator_ppm, slew_ppm}; }
+  [[gnu::always_inline]] Rates rates() const { return {oscillator_ppm, slew_ppm}; }
   // How long after the last hold a read can still succeed. Nodes that sync with each other but get
   // no pin widen at rho + beta.
   Duration readable_for() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -23,6 +24,12 @@ struct Address {
   // A server answers hosts at its address, and servers and administrators one port higher.
   Address control() const { return {ip, static_cast<uint16_t>(port + 1)}; }
 
+  // The IP address as one number, since comparing arrays calls memcmp.
+  __uint128_t ip_bits() const { return std::bit_cast<__uint128_t>(ip); }
+
+  bool operator==(const Address& other) const {
+    return ip_bits() == other.ip_bits() && port == other.port;
+  }
   auto operator<=>(const Address&) const = default;
   void fields(auto& visit) { visit(ip, port); }
 };

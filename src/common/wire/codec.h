@@ -52,6 +52,12 @@ struct Room {
   std::span<uint8_t> filled() const { return memory.first(used); }
 };
 
+// Counts the bytes of an encoding, and keeps none.
+struct Ruler {
+  size_t used = 0;
+};
+
+inline void append(Ruler& out, ByteView bytes) { out.used += bytes.size(); }
 inline void append(Bytes& out, ByteView bytes) {
   const size_t used = out.size();
   out.resize(used + bytes.size());
@@ -90,6 +96,10 @@ class EncoderTo {
   void put(const std::array<T, N>& values) {
     for (const T& value : values) put(value);
   }
+  template <size_t N>
+  void put(const std::array<uint8_t, N>& bytes) {
+    append(*out_, bytes);
+  }
   template <List T>
   void put(const T& values) {
     check(values.size() <= std::numeric_limits<uint16_t>::max(), "a list fits its count");
@@ -103,11 +113,16 @@ class EncoderTo {
   template <class... T>
   void put(const Later<T...>& tail) {
     put(uint16_t{0});
-    const size_t start = written(*out_).size();
-    std::apply([this](const auto&... values) { this->put_until_blank(values...); }, tail.fields);
-    const size_t size = written(*out_).size() - start;
-    check(size <= std::numeric_limits<uint16_t>::max(), "later fields fit their count");
-    std::memcpy(&written(*out_)[start - sizeof(uint16_t)], &size, sizeof(uint16_t));
+    const auto put_all = [this](const auto&... values) { this->put_until_blank(values...); };
+    if constexpr (std::is_same_v<Out, Ruler>) {
+      std::apply(put_all, tail.fields);
+    } else {
+      const size_t start = written(*out_).size();
+      std::apply(put_all, tail.fields);
+      const size_t size = written(*out_).size() - start;
+      check(size <= std::numeric_limits<uint16_t>::max(), "later fields fit their count");
+      std::memcpy(&written(*out_)[start - sizeof(uint16_t)], &size, sizeof(uint16_t));
+    }
   }
   void put_until_blank() {}
   void put_until_blank(const auto& first, const auto&... others) {
@@ -174,6 +189,13 @@ class Decoder {
   void get(std::array<T, N>& values) {
     for (T& value : values) get(value);
   }
+  template <size_t N>
+  void get(std::array<uint8_t, N>& bytes) {
+    require(in_.size() >= N);
+    if (!ok_) return;
+    std::memcpy(bytes.data(), in_.data(), N);
+    in_ = in_.subspan(N);
+  }
   template <List T>
   void get(T& values) {
     const auto count = take<uint16_t>();
@@ -231,6 +253,13 @@ Bytes encode(const T& value) {
   out.reserve(128);
   Encoder{out}(value);
   return out;
+}
+
+template <class T>
+size_t encoded_size(const T& value) {
+  Ruler ruler;
+  EncoderTo{ruler}(value);
+  return ruler.used;
 }
 
 // Nothing, unless `in` is exactly one valid T.

@@ -183,12 +183,14 @@ void Trust::expire_era(Scope scope, LocalTime now, Duration after) {
 
 void Trust::compare(const Directory& directory, std::span<const Address> seeds) {
   const std::vector<Stranger> before = std::exchange(strangers_, {});
+  strangers_.reserve(before.size());
   for (const Address& seed : seeds) {
     if (std::ranges::count(directory.servers, seed, &ListedServer::address) > 0 ||
         std::ranges::count(directory.contacts, seed) > 0) {
       continue;
     }
-    const auto known = std::ranges::find(before, seed, &Stranger::address);
+    const auto known =
+        std::ranges::find_if(before, [&](const Stranger& one) { return one.address() == seed; });
     strangers_.push_back(known != before.end() ? *known : Stranger{{seed}});
     strangers_.back().listed = false;
   }

@@ -146,7 +146,7 @@ class Trust {
     bool listed = false;     // it is in the roster, and asked only for rule 5
     bool silent = false;     // through all tries, and since
 
-    Address address() const { return inquiry.to; }
+    const Address& address() const { return inquiry.to; }
     bool owes_an_answer() const { return canvassed || (!listed && !answered); }
   };
   struct Floor {

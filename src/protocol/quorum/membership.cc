@@ -1,7 +1,6 @@
 #include "protocol/quorum/membership.h"
 
 #include <limits>
-#include <numeric>
 
 #include "common/wire/codec.h"
 #include "protocol/quorum/succession.h"
@@ -72,9 +71,7 @@ Membership::Membership(Configuration configuration) : configuration_(std::move(c
   pieces_ = cut_into_pieces(encoded);
 
   for (const Seat& seat : seats()) ids_.push_back(seat.member.id());
-  by_id_.resize(ids_.size());
-  std::iota(by_id_.begin(), by_id_.end(), 0);
-  std::ranges::sort(by_id_, {}, [&](size_t seat) { return ids_[seat]; });
+  for (size_t seat = 0; seat < ids_.size(); ++seat) by_id_.emplace(ids_[seat], seat);
   succession_ = order_of_succession(seats());
 
   voter_sets_ = {seats_other_than(Transition::leaving, seats()),
@@ -83,10 +80,8 @@ Membership::Membership(Configuration configuration) : configuration_(std::move(c
 }
 
 std::optional<size_t> Membership::seat_of(ServerId server) const {
-  const auto found =
-      std::ranges::lower_bound(by_id_, server, {}, [&](size_t seat) { return ids_[seat]; });
-  if (found == by_id_.end() || ids_[*found] != server) return std::nullopt;
-  return *found;
+  const auto found = by_id_.find(server);
+  return found != by_id_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 const Seat* Membership::find(ServerId server) const {

@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "protocol/cluster/scope_table.h"
@@ -91,7 +92,7 @@ class Membership {
   Digest digest_ = 0;
   std::vector<Piece> pieces_;
   std::vector<ServerId> ids_;
-  std::vector<size_t> by_id_;
+  std::unordered_map<ServerId, size_t> by_id_;
   std::vector<size_t> succession_;
   std::vector<std::vector<size_t>> voter_sets_;  // the new members, and the old if they differ
 };

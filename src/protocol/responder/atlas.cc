@@ -1,6 +1,8 @@
 #include "protocol/responder/atlas.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include "common/base/random.h"
 
@@ -54,17 +56,15 @@ uint32_t Atlas::anchors_digest(SiteId site) const {
   return found == sites_.end() ? 0 : digest_of(*found, /*only_anchors=*/true);
 }
 
-// Rendezvous hashing: the servers that score lowest for this draw.
-std::vector<const Atlas::Entry*> Atlas::drawn(const Site& site, uint64_t draw, size_t most) {
-  std::vector<const Entry*> entries;
-  entries.reserve(site.servers.size());
-  for (const Entry& entry : site.servers) entries.push_back(&entry);
-  const auto end = entries.begin() + static_cast<ptrdiff_t>(std::min(most, entries.size()));
-  std::ranges::partial_sort(entries, end, {}, [draw](const Entry* entry) {
-    return std::pair{!entry->anchor, Random{draw ^ entry->id}()};
-  });
-  entries.erase(end, entries.end());
-  return entries;
+// Rendezvous hashing: the servers that score lowest for this draw. Anchors score below all others.
+std::span<const Atlas::Drawn> Atlas::drawn(const Site& site, uint64_t draw, size_t most) {
+  drawn_.clear();
+  for (const Entry& entry : site.servers)
+    drawn_.push_back({__uint128_t{!entry.anchor} << 64U | Random{draw ^ entry.id}(), &entry});
+  const auto first = std::span(drawn_).first(std::min(most, drawn_.size()));
+  for (auto place = drawn_.begin(); place != drawn_.begin() + std::ssize(first); ++place)
+    std::iter_swap(place, std::ranges::min_element(place, drawn_.end(), {}, &Drawn::score));
+  return first;
 }
 
 // Floors take trigonometry, and nearly every host that asks a server is in the same site.
@@ -73,6 +73,17 @@ void Atlas::sort_sites_by_floor(SiteId from) {
   floors_from_ = from;
   for (Site& site : sites_) site.floor = roster_->settings.floor(from, site.id);
   std::ranges::sort(sites_, {}, [](const Site& site) { return std::pair{site.floor, site.id}; });
+}
+
+void Atlas::list_servers(const Site& site, SiteId hosts_site, uint64_t draw, Directory& directory) {
+  directory.site_servers = static_cast<uint16_t>(site.servers.size());
+  directory.floor = site.floor;
+  directory.unmasked = roster_->sources_needed(site.id) == 1;
+  const auto chosen = drawn(site, draw, kListedServers);
+  directory.servers.reserve(chosen.size());
+  for (const auto& [score, entry] : chosen)
+    directory.servers.push_back(
+        {entry->id, entry->member->address_from(hosts_site), entry->anchor});
 }
 
 Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
@@ -85,47 +96,43 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
     directory.expected = roster_->settings.expected_in(hosts_site);
   const ScopeId region = directory.scopes(hosts_site)[Scope::region];
   directory.home_servers = servers_of_scopes(hosts_site, region);
-  std::vector<Address> in_region;
-  std::vector<Address> reserves;
+  // The other sites, of which the first few give a contact. Only those of the host's region can
+  // give it that scope. The rest are for when the region is down.
+  std::vector<const Site*> others;
+  others.reserve(sites_.size());
+  ptrdiff_t in_region = 0;
   for (const Site& site : sites_) {
-    const auto entries = drawn(site, draw, site.id == listed ? kListedServers : 2);
-    const auto address = [&](const Entry* entry) {
-      return entry->member->address_from(hosts_site);
-    };
-    if (site.id == listed) {
-      directory.site_servers = static_cast<uint16_t>(site.servers.size());
-      directory.floor = site.floor;
-      directory.unmasked = roster_->sources_needed(site.id) == 1;
-      for (const Entry* entry : entries)
-        directory.servers.push_back({entry->id, address(entry), entry->anchor});
-    }
+    if (site.id == listed) list_servers(site, hosts_site, draw, directory);
     if (site.id == hosts_site) {
       directory.site_scope = true;
       continue;
     }
     const bool favoured =
-        region != 0 && in_region.size() < kListedContacts / 2 && site.region == region;
-    (favoured ? in_region : directory.contacts).push_back(address(entries[0]));
-    if (entries.size() > 1) reserves.push_back(address(entries[1]));
+        region != 0 && std::cmp_less(in_region, kListedContacts / 2) && site.region == region;
+    others.insert(favoured ? others.begin() + in_region++ : others.end(), &site);
   }
   directory.members = static_cast<uint16_t>(roster_->members.size());
-  directory.site_known =
-      roster_->members_in(hosts_site) > 0 || names_site(roster_->settings, hosts_site);
-  auto& contacts = directory.contacts;
+  directory.site_known = directory.site_scope || roster_->members_in(hosts_site) > 0 ||
+                         names_site(roster_->settings, hosts_site);
   // With no floors to rank the sites, each draw has its own order, so that hosts spread over them.
-  for (auto* group : {&in_region, &contacts}) {
-    if (group->empty() || sites_.back().floor > 0ns) continue;
-    std::ranges::rotate(*group, group->begin() + static_cast<ptrdiff_t>(draw % group->size()));
+  for (const auto group :
+       {std::span(others).first(in_region), std::span(others).subspan(in_region)}) {
+    if (group.empty() || sites_.back().floor > 0ns) continue;
+    std::ranges::rotate(group, group.begin() + static_cast<ptrdiff_t>(draw % group.size()));
   }
-  // Only those can give the host its region's scope. The rest are for when the region is down.
-  contacts.insert(contacts.begin(), in_region.begin(), in_region.end());
+  auto& contacts = directory.contacts;
+  contacts.reserve(kListedContacts);
+  for (const Site* site : others | std::views::take(kListedContacts))
+    contacts.push_back(drawn(*site, draw, 1)[0].entry->member->wan_address);
+  for (const Site& site : sites_) {
+    if (contacts.size() < kListedContacts && site.id != hosts_site && site.servers.size() > 1)
+      contacts.push_back(drawn(site, draw, 2)[1].entry->member->wan_address);
+  }
   // While no site gives time, a host must still know where to ask. Its seeds may be gone for good.
   if (sites_.empty()) {
-    for (const Member& member : roster_->members)
+    for (const Member& member : roster_->members | std::views::take(kListedContacts))
       contacts.push_back(member.address_from(hosts_site));
   }
-  contacts.insert(contacts.end(), reserves.begin(), reserves.end());
-  contacts.resize(std::min(contacts.size(), kListedContacts));
   return directory;
 }
 

@@ -3,6 +3,7 @@
 // A roster arranged by site, from which directories are drawn.
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "protocol/sync/messages.h"
@@ -36,8 +37,14 @@ class Atlas {
     std::vector<Entry> servers;
     Duration floor{};  // from `floors_from_`
   };
+  struct Drawn {
+    __uint128_t score = 0;
+    const Entry* entry = nullptr;
+  };
 
-  static std::vector<const Entry*> drawn(const Site& site, uint64_t draw, size_t most);
+  // Good until the next call.
+  std::span<const Drawn> drawn(const Site& site, uint64_t draw, size_t most);
+  void list_servers(const Site& site, SiteId hosts_site, uint64_t draw, Directory& directory);
   static uint32_t digest_of(const Site& site, bool only_anchors);
   ScopeServers servers_of_scopes(SiteId home, ScopeId region) const;
   void sort_sites_by_floor(SiteId from);
@@ -46,6 +53,7 @@ class Atlas {
   std::vector<ServerId> anchors_;
   std::vector<Site> sites_;
   std::optional<SiteId> floors_from_;
+  std::vector<Drawn> drawn_;
 };
 
 }  // namespace sc
