@@ -28,6 +28,7 @@ struct Arguments {
   RunOptions options;
   std::string json;
   std::string html;
+  std::string gauges;
   bool quiet = false;
   bool trace = false;
   bool digest = false;
@@ -51,7 +52,7 @@ Result<> write_html(std::string_view report_json, const std::string& path) {
 
 // A misspelt folder should not cost a whole run.
 Result<> check_outputs(const Arguments& arguments) {
-  for (const FilePath path : {arguments.json, arguments.html}) {
+  for (const FilePath path : {arguments.json, arguments.html, arguments.gauges}) {
     if (path.empty()) continue;
     std::error_code ignored;
     if (is_directory(path, ignored)) return fail("{} is a folder; name a file", path.string());
@@ -85,16 +86,21 @@ Result<Report> run_file(Arguments& arguments) {
 Result<Report> simulate_file(const Arguments& arguments) {
   std::vector<std::string> notes;
   Digest digest;
+  std::ofstream gauges;
+  if (!arguments.gauges.empty()) gauges.open(arguments.gauges);
   const SimOptions options{.trace = arguments.trace ? &std::cout : nullptr,
                            .trace_every = scaled(1ms, arguments.trace_every_ms),
                            .progress = arguments.quiet ? nullptr : &std::cerr,
                            .digest = arguments.digest ? &digest : nullptr,
+                           .gauges = gauges.is_open() ? &gauges : nullptr,
                            .threads = arguments.threads};
   return load_with_overrides(arguments.scenario, arguments.overrides, notes)
       .map([&](const Scenario& scenario) {
         Report report = simulate(scenario, options);
         report.notes.insert(report.notes.begin(), notes.begin(), notes.end());
         if (arguments.digest) report.notes.push_back("digest " + digest.hex());
+        if (!gauges.flush() && !arguments.gauges.empty())
+          report.failures.push_back(fmt::format("can't write {}", arguments.gauges));
         return report;
       });
 }
@@ -153,6 +159,9 @@ void add_sim(CLI::App& app, Arguments& arguments, int& exit_code) {
   add_scenario(sim, arguments);
   sim.add_flag("--trace", arguments.trace,
                "Print faults, events and each change of a node's state");
+  sim.add_option("--gauges", arguments.gauges,
+                 "Write each site's widths, their parts and its servers' load, as lines of JSON")
+      ->type_name("FILE");
   sim.add_option("--threads", arguments.threads,
                  "For sites that play in parallel; default: one for each core")
       ->check(CLI::Range(1, 512));
@@ -203,7 +212,19 @@ void add_keepers(CLI::App& app, Block& block, int& exit_code) {
   }
 }
 
+// A large simulation touches gigabytes at random, and glibc's malloc takes huge pages only if it is
+// told as the process starts. If this fails, the run is only slower.
+void restart_on_huge_pages(char** argv) {
+  constexpr const char* kTunables = "GLIBC_TUNABLES";
+  // NOLINTBEGIN(concurrency-mt-unsafe): there is no other thread yet
+  if (getenv(kTunables) != nullptr || setenv(kTunables, "glibc.malloc.hugetlb=1", 0) != 0) return;
+  // NOLINTEND(concurrency-mt-unsafe)
+  std::error_code ignored;
+  execv(std::filesystem::read_symlink("/proc/self/exe", ignored).c_str(), argv);
+}
+
 int run_lab(int argc, char** argv) {
+  if (argc > 1 && std::string_view(argv[1]) == "sim") restart_on_huge_pages(argv);
   CLI::App app{"Puts a Spanclock cluster through a scenario of faults, and checks every promise.",
                "spanclock-lab"};
   app.footer("Exit codes: 0 everything held, 1 something did not, 2 the run could not be made.");

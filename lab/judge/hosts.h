@@ -9,6 +9,7 @@
 
 #include "judge/health.h"
 #include "judge/histogram.h"
+#include "judge/prefetch.h"
 #include "judge/read.h"
 #include "scenario/situation.h"
 
@@ -67,6 +68,7 @@ class HostCheck {
   // `leeway` is taken off its half-width. With none at all, it counts only toward the widest.
   void measure(const Read& read, std::optional<Duration> leeway, Tally& tally);
 
+  void prefetch(NodeId host) const { prefetch_between(&hosts_[host], &hosts_[host] + 1); }
   bool healthy(NodeId host, Scope scope, RunTime at) const {
     return at >= hosts_[host].bonds[scope].healthy_from.load();
   }

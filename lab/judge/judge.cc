@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "common/base/vectors.h"
 #include "judge/claims.h"
@@ -186,7 +187,7 @@ struct Judge::State {
 
 struct Feed::State {
   State(Judge::State& its_judge, Handing handing)
-      : judge(its_judge), batch(handing == Handing::when_idle ? SIZE_MAX : kBatch) {
+      : judge(its_judge), on_call(handing == Handing::on_call) {
     if (handing == Handing::in_background) courier = std::jthread([this] { carry(); });
   }
 
@@ -204,7 +205,7 @@ struct Feed::State {
   }
 
   void advance(RunTime now) {
-    if (now >= second_ends || tally.reads >= batch) {
+    if (now >= second_ends || (tally.reads >= kBatch && !on_call)) {
       flush();
       second_ends = (second_of(now) + 1) * 1s;
     }
@@ -213,8 +214,10 @@ struct Feed::State {
 
   void flush() {
     if (!courier.joinable()) {
+      hand_in_what_waits();
       close_batch();
-      hand_in();
+      closed_is_full = true;
+      if (!on_call || watermark == kEndOfTime) hand_in_what_waits();
       return;
     }
     std::unique_lock lock(mutex);
@@ -222,6 +225,10 @@ struct Feed::State {
     close_batch();
     closed_is_full = true;
     changed.notify_one();
+  }
+
+  void hand_in_what_waits() {
+    if (std::exchange(closed_is_full, false)) hand_in();
   }
 
   void close_batch() {
@@ -266,7 +273,7 @@ struct Feed::State {
   };
 
   Judge::State& judge;
-  size_t batch;  // in reads
+  bool on_call;
   size_t lane = 0;
   Tally tally = empty_tally(judge.scenario);
   std::vector<std::vector<Stamp>> stamps{judge.orders.size()};  // by timescale
@@ -308,6 +315,8 @@ void Feed::idle(RunTime now) {
   state_->advance(now);
   if (now - kIdleFlush >= state_->flushed) state_->flush();
 }
+
+void Feed::hand_in() { state_->hand_in_what_waits(); }
 
 Judge::Judge(const Scenario& scenario, const std::vector<Node>& nodes)
     : state_(std::make_unique<State>(scenario, nodes)) {}
@@ -402,6 +411,8 @@ void Judge::prolong_exposure(NodeId host, RunTime now) {
 }
 
 void Judge::on_span_replaced(NodeId host) { state_->hosts.on_span_replaced(host); }
+
+void Judge::prefetch(NodeId host) const { state_->hosts.prefetch(host); }
 
 bool Judge::exposed(NodeId host, RunTime at) const { return state_->hosts.exposed(host, at); }
 

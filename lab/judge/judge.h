@@ -23,9 +23,10 @@ class Feed {
  public:
   // Reads reach the judge in batches, and judging one can take a millisecond. A thread of the
   // feed's own, on the cores of the thread that opens it, spares the reader that.
-  // With `when_idle`, a batch ends only in `idle` or with its second. So a caller that idles all
-  // feeds in turn, also as each second begins, fixes the order in which the judge hears of reads.
-  enum class Handing : uint8_t { at_once, in_background, when_idle };
+  // With `on_call`, a batch ends only in `idle` or with its second, and then waits for `hand_in`.
+  // So a caller that idles all feeds as each second begins fixes the order in which reads are
+  // judged.
+  enum class Handing : uint8_t { at_once, in_background, on_call };
 
   Feed(const Feed&) = delete;
   Feed& operator=(const Feed&) = delete;
@@ -41,6 +42,8 @@ class Feed {
   void record_commit_wait(NodeId host, Duration took, Scope scope = Scope::cluster);
   // No later read of this feed begins before `now`.
   void idle(RunTime now);
+  // Only with `on_call`. Another thread may record meanwhile, within the same second.
+  void hand_in();
 
  private:
   friend class Judge;
@@ -91,6 +94,7 @@ class Judge : public Audience {
   // Reads that only the runner can see are too wide. They fail the run unless it expects them.
   void on_known_width(KnownWidth kind, const Violations& reads);
 
+  void prefetch(NodeId host) const;  // what judging its next read takes
   // Whether all of the host's clocks went wrong, and it may not know yet.
   bool exposed(NodeId host, RunTime at) const;
   // Nothing that the host can hear at this moment would set it right, so its grace starts again.

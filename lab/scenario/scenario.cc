@@ -122,9 +122,11 @@ Clocks read_clocks(const Table& table) {
 }
 
 Load read_load(const Table& table) {
-  return {
-      table.number("stamps_per_s", 0, 1e10).value_or(0), table.number("zipf", 0, 100).value_or(0),
-      read_percent(table, "commit_wait_percent").value_or(0), table.flag("scopes").value_or(false)};
+  return {.stamps_per_s = table.number("stamps_per_s", 0, 1e10).value_or(0),
+          .zipf = table.number("zipf", 0, 100).value_or(0),
+          .commit_wait = read_percent(table, "commit_wait_percent").value_or(0),
+          .scopes = table.flag("scopes").value_or(false),
+          .remote_reads_per_s = table.number("remote_reads_per_s", 1e-3, 1e6).value_or(0)};
 }
 
 std::shared_ptr<const Recording> read_trace(const Table& table, const std::vector<Site>& sites) {
@@ -203,7 +205,8 @@ Expect read_expect(const Table& table, const Scenario& scenario) {
           read_ms(table, "region_headline_half_width_ms"),
           table.flag("network_limit").value_or(false),
           read_known_widths(table),
-          read_ms(table, "favoured_commit_wait_ms")};
+          read_ms(table, "favoured_commit_wait_ms"),
+          table.flag("listed_doubts").value_or(false)};
 }
 
 void read_faults(const Table& top, Scenario& scenario) {

@@ -67,8 +67,9 @@ struct Clocks {
 struct Load {
   double stamps_per_s = 0;
   double zipf = 0;
-  double commit_wait = 0;  // a share
-  bool scopes = false;     // in every scope that a host has, not only in the cluster's
+  double commit_wait = 0;         // a share
+  bool scopes = false;            // in every scope that a host has, not only in the cluster's
+  double remote_reads_per_s = 0;  // of each host, not counting the time that they take (`sim`)
 };
 
 // What the simulator assumes of the machines. `run` has the real ones instead.
@@ -220,6 +221,9 @@ struct Expect {
   // Reads of these kinds are held to no limit on width, and some of each must break one.
   std::vector<KnownWidth> too_wide;
   std::optional<Duration> favoured_commit_wait;  // the median, in each of `anchor_sites`
+  // Each host keeps the daemon's list of doubtful windows, which must cover its wrong reads
+  // (`sim`).
+  bool listed_doubts = false;
 };
 
 struct Scenario {

@@ -18,10 +18,10 @@ void Agenda::after(Duration delay, Actor& actor, uint32_t reason, uint32_t detai
   lanes_[to].plan(now() + delay, lanes_[from].next_serial(), actor, reason, detail);
 }
 
-void Agenda::post(LaneIndex lane, Duration delay, std::function<void()> call) {
+void Agenda::post(LaneIndex lane, Duration delay, Errand errand) {
   Lane& from = lanes_[Lane::playing()];
   Letter letter{
-      .to = lane, .due = now() + delay, .serial = from.next_serial(), .call = std::move(call)};
+      .to = lane, .due = now() + delay, .serial = from.next_serial(), .errand = std::move(errand)};
   if (Lane::playing() != kCommonLane && Lane::playing() != lane) {
     from.outgoing.push_back(std::move(letter));
     return;
@@ -34,7 +34,7 @@ void Agenda::step() {
   Lane& common = lanes_[kCommonLane];
   if (pool_) {
     const RealTime pause = common.next_due();
-    pool_->play_until(pause);
+    if (pause > common.now()) pool_->play_until(pause, std::exchange(chore_, nullptr));
     common.play_until(pause);
   }
   common.wake_next();

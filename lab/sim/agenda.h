@@ -29,12 +29,15 @@ class Agenda {
   void after(Duration delay, Actor& actor, uint32_t reason = 0, uint32_t detail = 0);
   // Between two sites, `delay` is at least their lookahead. What the common lane posts while it
   // catches up is put off until the time at which the sites stand.
-  void post(LaneIndex lane, Duration delay, std::function<void()> call);
+  void post(LaneIndex lane, Duration delay, Errand errand);
   // Calls it at this instant of that lane's time, which is at once in the caller's own lane.
   template <class Call>
   void call_in(LaneIndex lane, Call call) {
     lane == Lane::playing() ? call() : post(lane, 0ns, std::move(call));
   }
+
+  // The common lane's thread calls it once, when the sites next play. It may plan nothing.
+  void while_sites_play(std::function<void()> chore) { chore_ = std::move(chore); }
 
   // Plays through the common lane's next entry. There must be one.
   void step();
@@ -42,6 +45,7 @@ class Agenda {
  private:
   std::vector<Lane> lanes_;
   std::unique_ptr<LanePool> pool_;
+  std::function<void()> chore_;
 };
 
 }  // namespace sc::lab

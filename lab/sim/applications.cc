@@ -49,6 +49,7 @@ void Applications::wake(uint32_t reason, uint32_t detail) {
 void Applications::sweep(uint32_t slice) {
   const size_t end = hosts_.size() * (slice + 1) / slices_;
   for (size_t host = hosts_.size() * slice / slices_; host < end; ++host) {
+    if (host + 1 < end) hosts_[host + 1]->prefetch();
     for (const Scope scope : scopes_read(world_.scenario)) hosts_[host]->read(scope);
   }
   world_.agenda.after(kLongestReadGap / slices_, *this, kSweep, (slice + 1) % slices_);

@@ -21,10 +21,17 @@ void Lane::plan(RealTime due, uint64_t serial, Actor& actor, uint32_t reason, ui
 }
 
 void Lane::deliver(Letter letter) {
-  plan(letter.due, letter.serial, *this, 0, calls_.leave(std::move(letter.call)));
+  plan(letter.due, letter.serial, *this, 0, errands_.leave(std::move(letter.errand)));
 }
 
-void Lane::wake(uint32_t /*reason*/, uint32_t ticket) { calls_.collect(ticket)(); }
+void Lane::wake(uint32_t /*reason*/, uint32_t ticket) {
+  Errand errand = errands_.collect(ticket);
+  if (auto* parcel = std::get_if<Parcel>(&errand)) {
+    parcel->endpoint->receive(std::move(parcel->packet));
+  } else {
+    std::get<std::function<void()>>(errand)();
+  }
+}
 
 RealTime Lane::next_due() {
   check(waiting_ > 0, "something is due");
@@ -57,6 +64,7 @@ void Lane::next_slice() {
   std::erase_if(wheel_[++slice_ % kSlices], [this](const Entry& entry) {
     const bool due = slice_of(entry.due) == slice_;
     if (due) present_.push_back(entry);
+    if (due && entry.actor == this) errands_.prefetch(entry.detail);
     return due;
   });
   std::ranges::make_heap(present_, std::greater{});

@@ -5,14 +5,12 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <variant>
 #include <vector>
 
-#include "common/time/units.h"
+#include "sim/packet.h"
 
 namespace sc::lab {
-
-// Real time, since the simulation began.
-using RealTime = Duration;
 
 using LaneIndex = uint32_t;
 // It has all that belongs to no site. In a run with no other lane, it has the sites too.
@@ -41,6 +39,7 @@ class Cloakroom {
     values_[ticket] = std::move(value);
     return ticket;
   }
+  void prefetch(uint32_t ticket) const { __builtin_prefetch(&values_[ticket]); }
   T collect(uint32_t ticket) {
     free_.push_back(ticket);
     return std::move(values_[ticket]);
@@ -51,12 +50,19 @@ class Cloakroom {
   std::vector<uint32_t> free_;
 };
 
-// A call that one lane asks of another.
+// A packet could travel in a call, but that would cost each an allocation.
+struct Parcel {
+  Endpoint* endpoint = nullptr;
+  Packet packet;
+};
+using Errand = std::variant<std::function<void()>, Parcel>;
+
+// What one lane asks of another.
 struct Letter {
   LaneIndex to = kCommonLane;
   RealTime due{};
   uint64_t serial = 0;
-  std::function<void()> call;
+  Errand errand;
 };
 
 // Wakes actors in order of time, and within one instant by their serial numbers. Only the present
@@ -114,7 +120,7 @@ class alignas(128) Lane : private Actor {
   uint64_t slice_ = 0;
   std::vector<Entry> present_;  // a heap of what is due in `slice_` or before
   std::vector<std::vector<Entry>> wheel_{kSlices};
-  Cloakroom<std::function<void()>> calls_;
+  Cloakroom<Errand> errands_;
 };
 
 // A value for each lane, so that threads share none. `*` and `->` give the calling thread's.

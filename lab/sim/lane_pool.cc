@@ -7,7 +7,7 @@ namespace sc::lab {
 
 LanePool::LanePool(std::span<Lane> lanes, Lookahead lookahead, size_t threads)
     : lanes_(lanes), lookahead_(std::move(lookahead)), sites_(lookahead_.size()) {
-  for (size_t started = 1; started < std::min(threads, sites_.size()); ++started)
+  for (size_t started = 1; started < std::min(threads, sites_.size() + 1); ++started)
     helpers_.emplace_back([this] { work_until([this] { return closing_; }); });
 }
 
@@ -17,11 +17,13 @@ LanePool::~LanePool() {
   changed_.notify_all();
 }
 
-void LanePool::play_until(RealTime end) {
+void LanePool::play_until(RealTime end, const std::function<void()>& chore) {
   {
     const std::scoped_lock lock(mutex_);
     end_ = end;
   }
+  changed_.notify_all();
+  if (chore) chore();
   work_until([this] { return all_at_end(); });
 }
 

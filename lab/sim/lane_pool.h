@@ -23,8 +23,9 @@ class LanePool {
   LanePool& operator=(const LanePool&) = delete;
   ~LanePool();
 
-  // Afterwards every site's lane stands at `end`, and the common lane has its letters.
-  void play_until(RealTime end);
+  // Afterwards every site's lane stands at `end`, and the common lane has its letters. The caller
+  // does the `chore`, if there is one, before it joins in.
+  void play_until(RealTime end, const std::function<void()>& chore);
 
  private:
   struct Site {

@@ -48,6 +48,7 @@ bool makes_clocks_wild(const Fault& fault, const Settings& settings) {
 std::optional<std::string_view> bar_to_parallel(const Scenario& scenario) {
   if (!wants_parallel(scenario)) return std::nullopt;
   if (scenario.expect.leeway) return "the leeway";
+  if (scenario.load.remote_reads_per_s > 0) return "remote reads";
   if (!scenario.utc.references.empty()) return "references for UTC";
   for (const Fault& fault : scenario.faults) {
     if (fault.action == Action::cap) return "a cap on packets";

@@ -19,7 +19,8 @@ struct SimOptions {
   std::ostream* progress = nullptr;  // gets a line every few seconds of a long run
   Digest* digest = nullptr;          // gets every packet that is sent, and every page
   std::function<void(const ServerStatus&)>
-      on_status;       // of each server with time, about every second
+      on_status;                   // of each server with time, about every second
+  std::ostream* gauges = nullptr;  // gets a line of JSON on each site, four times a second
   size_t threads = 1;  // for a scenario whose sites play in parallel; the run is the same on any
 };
 

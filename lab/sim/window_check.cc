@@ -18,11 +18,16 @@ void WindowCheck::on_window(const Span& window) {
   windows_.push_back(window);
 }
 
-std::optional<Duration> WindowCheck::conclude() {
+std::vector<WindowCheck::WrongRead> WindowCheck::take_wrong_reads() {
   const Duration may_hide = std::exchange(may_hide_, {});
-  for (const WrongRead& read : std::exchange(wrong_, {})) {
+  std::erase_if(wrong_, [may_hide](const WrongRead& read) { return read.error <= may_hide; });
+  return std::exchange(wrong_, {});
+}
+
+std::optional<Duration> WindowCheck::conclude() {
+  for (const WrongRead& read : take_wrong_reads()) {
     const auto misses = [&](const Span& window) { return intersect(read.span, window).crossed(); };
-    if (read.error > may_hide && std::ranges::all_of(windows_, misses)) return read.error;
+    if (std::ranges::all_of(windows_, misses)) return read.error;
   }
   return std::nullopt;
 }

@@ -110,6 +110,17 @@ TEST(Parallel, SpansOfTwoSitesAreComparedWithinOneTick) {
   EXPECT_EQ(excess_if_second_is_high_by(30ns), 30ns);
 }
 
+TEST(Parallel, GaugesChangeNothing) {
+  Scenario scenario = scenario_with("limit = [{scope = 'site', sites = ['a'], ms = 0.001}]");
+  scenario.duration = 1s;
+  scenario.limits.at(0).to = 1;
+  std::ostringstream lines;
+  const std::string report = to_json(simulate(scenario, {.gauges = &lines, .threads = 4}));
+  EXPECT_EQ(report, to_json(simulate(scenario)));
+  EXPECT_THAT(lines.str(), HasSubstr(R"("site":"a","hosts":6,"ready":6)"));
+  EXPECT_THAT(lines.str(), HasSubstr(R"("too_wide":6)"));
+}
+
 TEST(Parallel, OnlyALargeScenarioIsParallelUnasked) {
   Scenario scenario = scenario_with("", "");
   EXPECT_THAT(lookahead_of(scenario), IsEmpty());
