@@ -56,14 +56,15 @@ def hosts_out(line: Line, scope: str | None) -> int:
 
 def tail_row(phase: Phase, scope: str | None) -> list[str]:
     """Seconds from the phase's start until, after the worst moment, so many of those were back."""
-    times = [(sample[0]["at_s"] or sample[0]["since_start_s"]) - phase.began
-             for sample in phase.samples]
+    clock = "at_s" if scope else "since_start_s"
+    times = [sample[0][clock] - phase.began for sample in phase.samples]
     out = [sum(hosts_out(line, scope) for line in sample) for sample in phase.samples]
     most = max(out)
     peak = out.index(most)
 
     def back(share: float) -> str:
-        later = (time for time, count in zip(times[peak:], out[peak:]) if count <= most * (1 - share))
+        left = most * (1 - share)
+        later = (time for time, count in zip(times[peak:], out[peak:]) if count <= left)
         return next((f"{time:.2f}" for time in later), "never") if most else ""
 
     return [phase.name, scope or "all", f"{most:,}", f"{times[peak]:.2f}" if most else "",
@@ -105,9 +106,11 @@ def main() -> None:
     lines = [json.loads(line) for line in args.gauges.read_text().splitlines()]
     phases = phases_of(lines, json.loads(args.report.read_text()))
     scopes = list(reversed(lines[0]["scopes"]))
+    until_all_have_read = phases[0]._replace(
+        samples=phases[0].samples + [phase.samples[0] for phase in phases[1:2]])
 
     table(["phase", "scope", "most out", "at", "half back", "90%", "the last", "out at its end"],
-          [tail_row(phases[0], None),
+          [tail_row(until_all_have_read, None),
            *(tail_row(phase, scope) for phase in phases[1:] for scope in scopes)])
     table(["phase", "interface busy", "samples over 95%", "queue, ms", "dropped", "replying",
            "control", "disk"], map(server_row, phases))
