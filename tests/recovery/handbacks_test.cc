@@ -202,7 +202,7 @@ TEST_F(HandingBackScopes, EachHasAVoteOfItsOwnHosts) {
   add_in(Scope::site, kSite + 1, 8, 700us);
   const auto estimates = take().value().estimates;
   EXPECT_EQ(estimates[Scope::site].value().span,
-            aged(Span{kTrue, kTrue}.padded(50us), 1s, 1s, kEra.rates()));
+            aged(Span{kTrue, kTrue + 500us}.padded(50us), 1s, 1s, kEra.rates()));
   EXPECT_FALSE(estimates[Scope::region]);
 }
 
@@ -608,8 +608,8 @@ TEST_F(HandingBackScopes, NorThreeWhoseSpansOverlapTheirs) {
   }
 }
 
-TEST_F(HandingBackScopes, TheyDoIfTheyAreMostOfAllOrOverTwoThirdsOfTheSite) {
-  for (const auto& [sound, far] : {std::pair{4U, 0U}, {7U, 20U}}) {
+TEST_F(HandingBackScopes, TheyDoIfTheyAreMostOfAll) {
+  for (const auto& [sound, far] : {std::pair{4U, 0U}, {9U, 3U}}) {
     handbacks = {};
     add_in(Scope::site, kSite, sound);
     add_in(Scope::site, kSite, 3, 5ms);
@@ -617,6 +617,72 @@ TEST_F(HandingBackScopes, TheyDoIfTheyAreMostOfAllOrOverTwoThirdsOfTheSite) {
     EXPECT_EQ(take().value().estimates[Scope::site].value().span,
               aged(Span{kTrue, kTrue}.padded(50us), 1s, 1s, kEra.rates()));
   }
+}
+
+// Seven hosts of the site agree, and the others are off by an error that far hosts can't show.
+class HandingBackDissent : public HandingBack {
+ protected:
+  void add_near(uint32_t count, Duration error, Duration half_width = 1ms) {
+    for (uint32_t n = 0; n < count; ++n) {
+      Handback handback = from_host(++last_ip, error, kEra, half_width);
+      handback.site = kSite;
+      handback.times[Scope::site] = handback.times.cluster();
+      handback.times[Scope::site].id = kSite;
+      add(handback);
+    }
+  }
+  enum class Challenged : uint8_t { nobody, the_dissenter, both_sides };
+  using enum Challenged;
+
+  // Checks the count in both scopes.
+  Challenged gives(Duration earliest, Duration latest) {
+    const Handbacks::Agreed agreed = take().value();
+    for (const Scope scope : {Scope::cluster, Scope::site}) {
+      EXPECT_EQ(agreed.estimates[scope].value().span,
+                aged(Span{kTrue + earliest, kTrue + latest}, 1s, 1s, kEra.rates()));
+    }
+    handbacks = {};
+    const auto& contest = agreed.contests[Scope::site];
+    if (!contest) return nobody;
+    return contest->crossed() ? both_sides : the_dissenter;
+  }
+  void SetUp() override { add_near(7, 0ms); }
+};
+
+TEST_F(HandingBackDissent, OneHostIsCoveredAndChallenged) {
+  add_near(1, 5ms);
+  add_hosts(8, 0ms, kEra, 40ms);
+  EXPECT_EQ(gives(-1ms, 6ms), the_dissenter);
+}
+
+TEST_F(HandingBackDissent, OneThatOverlapsTheOthersIsCoveredWithNoChallenge) {
+  add_near(1, -1ms);
+  add_hosts(8, 0ms, kEra, 40ms);
+  EXPECT_EQ(gives(-2ms, 1ms), nobody);
+}
+
+TEST_F(HandingBackDissent, AStaleHostAndOneThatHasDriftedCostNothing) {
+  add_near(1, 3ms, 30ms);
+  add_near(1, 300us);
+  add_hosts(9, 0ms, kEra, 40ms);
+  EXPECT_EQ(gives(-1ms, 1ms), nobody);
+}
+
+TEST_F(HandingBackDissent, NorDoesOneThatTheFarHostsRuleOut) {
+  add_near(1, 100ms);
+  add_hosts(8, 0ms, kEra, 40ms);
+  EXPECT_EQ(gives(-1ms, 1ms), nobody);
+}
+
+TEST_F(HandingBackDissent, FarHostsThatNoLongerAskStillCount) {
+  known.scopes.cluster().span = Span{kTrue + 1s, kTrue + 1s}.padded(40ms);
+  add_near(2, 5ms);
+  EXPECT_EQ(gives(-1ms, 1ms), nobody) << "another site's servers kept the time";
+  known.electorate.time_was_kept = false;
+  add_near(7, 0ms);
+  add_near(2, 5ms);
+  add_near(1, -100ms);
+  EXPECT_EQ(gives(-1ms, 6ms), both_sides);
 }
 
 // Four of the site's seven hosts lost 5 ms, which the far ones are too wide to show.

@@ -31,6 +31,9 @@ class AfterACoveredStep : public testing::Test {
   void add_hosts(int count, Duration lead, Duration half_width = 100us) {
     for (int n = 0; n < count; ++n) hosts.add(next_host(lead, half_width), kNow, began);
   }
+  void add_peer(Duration lead) {
+    hosts.add_peer(Scope::cluster, kEra, {kNow.ticks, span_at(lead)});
+  }
   std::vector<OscillatorId> challenged(Duration lead, Duration after = 1s) const {
     const Challenge challenge = hosts.challenges(kNow.ticks + after).cluster();
     return challenge.ceiling.is_below({.span = span_at(lead + after)}, kNow.ticks + after)
@@ -43,9 +46,18 @@ class AfterACoveredStep : public testing::Test {
   OscillatorId last_host = 0;
 };
 
-TEST_F(AfterACoveredStep, OneHostThatKeptStepChallengesTwoThatAreAhead) {
+TEST_F(AfterACoveredStep, TwoHostsThatAreAheadAreChallengedEvenIfNoneKeptStep) {
   add_hosts(2, 2ms);
-  EXPECT_THAT(challenged(2ms), IsEmpty()) << "the server may have been frozen";
+  add_hosts(1, 2ms, 3ms);
+  add_peer(0ms);
+  EXPECT_THAT(challenged(2ms), IsEmpty()) << "other servers may have heard a third";
+  EXPECT_THAT(challenged(2ms, 2s), ElementsAre(1, 2));
+}
+
+TEST_F(AfterACoveredStep, OneHostThatKeptStepChallengesTwoThatAreAheadWithAPeer) {
+  add_hosts(2, 2ms);
+  add_peer(2ms);
+  EXPECT_THAT(challenged(2ms, 2s), IsEmpty()) << "the server was frozen";
   add_hosts(1, 0ns);
   EXPECT_THAT(challenged(2ms), ElementsAre(1, 2));
 }

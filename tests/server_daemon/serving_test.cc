@@ -46,7 +46,7 @@ TEST_F(Serving, NoFollowUpIsOfferedOrSent) {
     std::this_thread::sleep_for(50ms);
     for (const Received& packet : socket.receive(buffer)) {
       const auto reply = open_reply(packet.bytes, keys);
-      EXPECT_TRUE(reply && !reply->offers_follow_up);
+      EXPECT_TRUE(reply && !reply->floor_disproved);
       ++replies;
     }
     return replies >= 30;

@@ -69,6 +69,55 @@ TEST(Scenarios, ChallengedHostsStillOutvoteFrozenOnes) {
   EXPECT_LT(exposure.longest, 5s);
 }
 
+// All servers reboot, and nearly all of a site's hosts lose 5 ms, which far hosts are too wide to
+// show. Host h1 is the yardstick: its agent is stopped.
+struct NearFreeze {
+  int near = 0;
+  int frozen = 0;
+  int servers = 0;
+  int far_servers = 0;
+  int level = 0;
+};
+
+using NearlyAllNearHostsFreeze = testing::TestWithParam<NearFreeze>;
+
+// No server can tell which side is wrong. So the sound hosts are challenged too, which the judge
+// holds against the run.
+TEST_P(NearlyAllNearHostsFreeze, AndBothSidesAreCovered) {
+  const auto [near, frozen, servers, far_servers, level] = GetParam();
+  std::string targets = "h2";
+  for (int host = 3; host < 2 + frozen; ++host) targets += fmt::format(",h{}", host);
+  const auto scenario =
+      parse_scenario(fmt::format(R"(
+duration_s = 7
+settings = {{ feature_level = {} }}
+site = [{{ name = "a", servers = {}, hosts = {} }}, {{ name = "b", servers = {}, hosts = {} }}]
+link = [{{ between = ["a", "b"], delay_ms = 20 }}]
+load = {{ stamps_per_s = 200, scopes = true }}
+fault = [
+  {{ at_s = 1, do = "kill", target = "nodes:h1" }},
+  {{ at_s = 2, do = "kill", target = "all-servers", reboot = true, for_s = 0.5 }},
+  {{ at_s = 2.3, do = "jump", target = "nodes:{}", clock = "all", by_ms = -5 }},
+])",
+                                 level, servers, near + 1, far_servers, near, targets),
+                     "near-freeze.toml");
+  ASSERT_TRUE(scenario) << scenario.error();
+  const Report report = simulate(*scenario);
+  EXPECT_THAT(report.failures, testing::Each(testing::AnyOf(StartsWith("growth_violations"),
+                                                            StartsWith("a sound host reported"))));
+  if (frozen == near - 1) return;  // a lone host puts no other in doubt
+  EXPECT_GE(report.exposure.hosts_reported, frozen);
+  EXPECT_LT(report.exposure.longest, 3s);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Simulated, NearlyAllNearHostsFreeze,
+    testing::Values(NearFreeze{.near = 7, .frozen = 5, .servers = 3, .level = 3},
+                    NearFreeze{.near = 7, .frozen = 6, .servers = 3, .level = 4},
+                    NearFreeze{.near = 7, .frozen = 5, .servers = 3, .far_servers = 3, .level = 3},
+                    NearFreeze{
+                        .near = 99, .frozen = 85, .servers = 8, .far_servers = 8, .level = 4}));
+
 // The leeway passes these whether or not the servers wait, so this says that they must.
 TEST(Scenarios, ServersWaitWhereTooFewHostsHaveTheTime) {
   for (const char* name :

@@ -27,7 +27,14 @@ A new tester, a model, then froze three hosts of seven with the servers. The sou
 Until all are heard, a challenge now takes twice as many hosts that kept step as are ahead. Two that jump beside two sound ones are therefore wrong for 1.7 s, up from 0.8.
 That only made it rare: the case, which freezes up to six times, failed 6 runs of 6 before and 1 of 25 after. [A challenged host now keeps its vote](challenges-disarm-the-sound-majority.md).
 
-**What stays open.** If every host jumps, none contradicts. That run is the same as a freeze of the servers alone, after which hosts are promised not to widen. In the case, the error lasts until drift covers it.
-Agents and servers of 0.5.0 act as before.
+**If every host jumps,** none contradicts. That run is the same as a freeze of the servers alone, so we left it open in 0.6.0. A study by a model proposed to challenge one or two such hosts all the same, and we took its patch with two changes.
 
-Tests: the case of this name, `seed-510030642`, `wild_host_beside_stepped_servers` and `AfterACoveredStep.*`. `only-host-jumps-beside-stepped-servers` is expected to fail.
+- As it stood, it failed `only-timed-site-freezes-beside-a-voter` and `seed-510009476`, where a sound host leapt to 40 and 8 ms. In both, a server of another site is ahead as well. That is evidence of a freeze, so it keeps the old rule.
+  So is a server of the same site: in one seed of the swarm, a slow server challenged a sound host by itself.
+- One seed of the swarm then had nine frozen servers and three sound hosts. A server that had heard only some of them challenged those, just before the others' vote ended. So a challenge that no host backs waits for one vote more, 0.8 s.
+  It counts from the last host that was found ahead: in two more seeds, late requests had hidden that all were.
+  The jumped host is then wrong for about 2 s. After a step of under a millisecond the server has stopped asking by then, and only [the margin](../../margins-for-silences.md) covers the error.
+
+After a true freeze of a lone site's servers, one or two sound hosts now widen to the servers' span, and report a window. Three hosts that jump alike win the vote, as they do after a freeze; the assumptions name that.
+
+Tests: the case of this name, `seed-510030642`, `wild_host_beside_stepped_servers`, `only-host-jumps-beside-stepped-servers`, `frozen-servers-each-hear-few-hosts` and `AfterACoveredStep.*`.

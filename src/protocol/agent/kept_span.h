@@ -22,10 +22,10 @@ struct KeptSpan {
   // Servers that rebooted regain their width at once from its old basis.
   std::optional<Estimate> before_outage;
   // A challenge doesn't show that a span is wrong, so this stays the host's vote, until news
-  // contradicts it or is as narrow.
+  // contradicts it or is as narrow, or a server has lost the time.
   std::optional<Estimate> before_challenge;
   std::array<LocalTime, 2> bettered{};  // when each edge last was
-  LocalTime matched;                    // when news last came close to both edges
+  Estimate matched;                     // the last news that came close to both edges
   uint8_t sliding_rounds = 0;           // left, in which it slides toward the news
   std::optional<Trail> trail;           // that came with the last news
 
@@ -36,6 +36,7 @@ struct KeptSpan {
   bool add(const Agreed& agreed, Scope scope, const Rates& rates);
   // When news last tested both edges, by bettering or matching them.
   LocalTime tested() const;
+  std::optional<SpanTest> test() const;
   // What a server is handed back, which is of the host's own site if `home`.
   const std::optional<Estimate>& vote(bool home) const;
   // The counter may have stood still for so long.

@@ -50,6 +50,12 @@ class OwnClock {
   void doubt_up_to(Scope scope, ClusterTime read) {
     windows_[scope].least_until = std::max(windows_[scope].least_until, read);
   }
+  // The jump that opened the windows may instead have been back, by so much.
+  void allow_for_lag(Duration lag) {
+    for (Window& window : windows_.all) {
+      if (window.open) window.doubt.opposite = std::min(window.doubt.opposite, -lag);
+    }
+  }
   // A span has had to yield, so the window goes on.
   void prolong_doubt();
   // The window has an end in each scope in which the host has a span again.

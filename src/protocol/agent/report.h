@@ -105,6 +105,12 @@ struct Untested {
   }
 };
 
+// Answers have tested both edges of a span since `at`.
+struct SpanTest {
+  LocalTime at;
+  Estimate answer;  // neither of its edges is from before then
+};
+
 // No agent may have seen a jump forward before the host's last reboot. But a read of that boot has
 // a half-width of at least `drift_ppm` of the way from `to()` to its lower edge.
 struct Reboot {
@@ -166,6 +172,7 @@ struct AgentReport {
   OscillatorRate oscillator;
   // Syncs have tested the reads up to this, apart from `untested`. Not noted before release 0.6.0.
   std::optional<LocalTime> tested;
+  PerScope<std::optional<SpanTest>> tests;  // the last in each scope; not on the page
   PerScope<std::optional<Reboot>> reboots;  // its daemon fills these in
 
   Duration expected_in(Scope scope) const { return expected.value_or(kPromisedInEachScope)[scope]; }

@@ -77,8 +77,29 @@ Edition& Ballot::place_for(SiteId site) {
   return other != nullptr ? *other : others_.emplace_back();
 }
 
+bool Ballot::servers_disprove_floor(SiteId site) const {
+  const auto disproves = [site](const Voter& voter) {
+    return voter.who.site == site && voter.disproves_floor;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(voters_, disproves),
+                                edition(site).sources_needed());
+}
+
+bool Ballot::disproves_floor(Voter& voter, const HostReply& reply, LocalTime received) {
+  const Edition& its = edition(voter.who.site);
+  const bool by_servers = servers_disprove_floor(its.site);
+  voter.disproves_floor = reply.floor_disproved;
+  const bool beaten =
+      trust_.disproves({its.site, its.floor(), its.roster_version}, reply, voter.sent, received);
+  return beaten || (!by_servers && servers_disprove_floor(its.site));
+}
+
 uint64_t Ballot::ask(VoterId who, LocalTime now, uint64_t random) {
-  if (Voter* voter = find_in(voters_, who, &Voter::who)) *voter = {who, random | 1, now, true};
+  if (Voter* voter = find_in(voters_, who, &Voter::who)) {
+    voter->nonce = random | 1;
+    voter->sent = now;
+    voter->asked = true;
+  }
   return random | 1;
 }
 
@@ -117,11 +138,8 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   receipt.verdict = trust_.admit_scopes(reply, receipt.verdict, scopes_, received);
   Voter* voter = asked ? find_in(voters_, reply.nonce, &Voter::nonce) : nullptr;
   // A server of a nearer site may have taken over the address.
-  if (voter != nullptr && reply.server == voter->who.server) {
-    const Edition& its = edition(voter->who.site);
-    receipt.floor_disproved =
-        trust_.disproves({its.site, its.floor(), its.roster_version}, reply, voter->sent, received);
-  }
+  if (voter != nullptr && reply.server == voter->who.server)
+    receipt.floor_disproved = disproves_floor(*voter, reply, received);
   // An answer is kept by the kind of its scope, so one region's could pass for another's.
   receipt.revised = before != std::pair{trust_.revision(), scopes_};
   if (receipt.revised) discard_votes();
@@ -173,9 +191,11 @@ void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received
   }
   const Rates& rates = trust_.rates();
   if (!reading_ && received < voter.sent) return;
+  // Servers may have seen a quicker round trip than this host ever will.
+  const bool disproved = reply.floor_disproved || servers_disprove_floor(voter.who.site);
+  const Duration floor = disproved ? 0ns : trust_.floor(edition(voter.who.site).floor());
   // A wait in the server's queue can hide from Trust that the packets beat the floor. Only that
   // server vouches for the wait, so the floor is left out of this exchange alone.
-  const Duration floor = trust_.floor(edition(voter.who.site).floor());
   const Duration flight = rates.real_per_tick.most(received - voter.sent) -
                           rates.real_per_tick.least(Duration{reply.queued_ns});
   if (!beats_floor(flight, floor, kReadFloorTolerance)) receipt.floor = floor;

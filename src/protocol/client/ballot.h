@@ -166,10 +166,15 @@ class Ballot {
     VoterId who;
     uint64_t nonce = 0;  // of the request in flight; 0: there is none
     LocalTime sent;
-    bool asked = false;  // in this round, and in the present remote read
+    bool asked = false;            // in this round, and in the present remote read
+    bool disproves_floor = false;  // as its last reply said
   };
 
   Edition& place_for(SiteId site);
+  // Whether as many of that site's servers have disproved its floor as a result takes.
+  bool servers_disprove_floor(SiteId site) const;
+  // True if this reply is the first to do so, by its round trip or by its server's word.
+  bool disproves_floor(Voter& voter, const HostReply& reply, LocalTime received);
   void adopt(const HostReply& reply, const Directory& directory,
              const std::vector<ServerId>& staying);
   void dismiss(const auto& goes);

@@ -7,7 +7,9 @@
 // 2. it is in the latest era, unless that era came from strays or has expired;
 // 3. the seeds outside the roster have had their say, since a stray's roster omits the servers that
 //    would expose it;
-// 4. it is not narrowed by a floor that the host's own round trips have disproved; and
+// 4. it is not narrowed by a floor that the host's own round trips have disproved. Ballot also
+// leaves
+//    out one that the servers have; and
 // 5. if it rests on a floor, or is to be believed alone, the roster is vouched for: its server may
 //    have missed the withdrawal. For a floor, any server with a steerer can vouch. But none can for
 //    its being believed alone, as it knows of its steerer only by the clock that is in doubt.

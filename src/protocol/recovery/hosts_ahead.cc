@@ -28,20 +28,25 @@ void HostsAhead::add(const Handback& handback, const Instant& now, LocalTime not
         !plausible(time.echo_latest) ||
         (hosts.size() == kMostHosts && !hosts.contains(handback.clock)))
       continue;
+    // One that comes late shows that hosts poll slowly, or have backed off.
+    const Duration wait = std::clamp(2 * (now.ticks - not_before), kLongestRetry, kLongestSilence);
     if (!hosts.contains(handback.clock)) {
-      // One that comes late shows that hosts poll slowly, or have backed off.
-      const Duration wait =
-          std::clamp(2 * (now.ticks - not_before), kLongestRetry, kLongestSilence);
       most_heard_ = std::min(most_heard_, now.ticks + kPoll / 2);
       all_heard_ = now.ticks + wait + kPoll;
     }
     Host& host = hosts[handback.clock];
+    if (!host.ahead && own.is_below(time, received)) all_ahead_heard_ = now.ticks + wait + kPoll;
     host = {host.ahead || own.is_below(time, received)};
     if (host.ahead || !echoes(handback, now, not_before)) continue;
     const Estimate theirs = estimate_from(handback, scope);
     if (theirs.span.latest >= own.time.at(received, own.era.rates()).earliest)
       host.in_step = theirs;
   }
+}
+
+void HostsAhead::add_peer(Scope scope, const Era& era, const Estimate& time) {
+  const Ceiling& own = uncovered_[scope];
+  peer_ahead_ |= own.id != 0 && own.era == era && own.is_below({.span = time.span}, time.as_of);
 }
 
 void HostsAhead::on_pause(Duration length, LocalTime now) {
@@ -60,13 +65,17 @@ PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
       if (host.in_step) edges.push_back(host.in_step->at(now, rates).latest);
     }
     const size_t ahead = challenge.hosts.size();
-    const size_t of_all = ahead < kEnoughHosts ? 1 : ahead;
+    // Other servers may have heard more hosts, whose vote would end the search.
+    const bool alone =
+        !peer_ahead_ && now - kLongestRetry - kPoll >= std::max(all_heard_, all_ahead_heard_);
+    const size_t of_few = alone ? 0 : 1;
+    const size_t of_all = ahead < kEnoughHosts ? of_few : ahead;
     const size_t needed = now >= all_heard_ ? of_all : 2 * ahead;
     if (ahead == 0 || edges.size() < needed) continue;
     std::ranges::sort(edges);
     Estimate& time = challenge.ceiling.time;
     time = {now, time.at(now, rates)};
-    time.span.latest = std::max(time.span.latest, edges[needed - 1]);
+    if (needed > 0) time.span.latest = std::max(time.span.latest, edges[needed - 1]);
     all[scope] = std::move(challenge);
   }
   return all;

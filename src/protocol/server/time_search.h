@@ -30,7 +30,14 @@ class TimeSearch {
   // The first is for the next oscillator's second, if this one ends by covering a step.
   HostsAhead before_covering(const TimeState& state, LocalTime now) const;
   void after_covering(HostsAhead ahead) { ahead_ = std::move(ahead); }
-  PerScope<Challenge> challenges(LocalTime now) const { return ahead_.challenges(now); }
+  void add_peer(Scope scope, const Era& era, const Estimate& time) {
+    ahead_.add_peer(scope, era, time);
+  }
+  // For a reply from a server of another site.
+  void note_peer(bool has_time) {
+    if (!time_was_kept_) time_was_kept_ = has_time;
+  }
+  PerScope<Challenge> challenges(LocalTime now) const;
   void on_pause(Duration length, LocalTime now) {
     handbacks_.on_pause(length, now);
     ahead_.on_pause(length, now);
@@ -42,12 +49,17 @@ class TimeSearch {
   const std::vector<HostGroup>& sampled() const { return handbacks_.sampled(); }
 
  private:
+  void take(const Handbacks::Agreed& agreed, TimeState& state, LocalTime now);
+
   LocalTime began_;
   LocalTime since_;        // the search's time counts from here
   PerScope<bool> parted_;  // until the span is healthy again
   bool answered_ = false;  // a vote of the hosts has given a span
+  bool began_without_time_ = false;
+  std::optional<bool> time_was_kept_;  // by the first server of another site to reply
   Handbacks handbacks_;
   HostsAhead ahead_;
+  PerScope<std::optional<Challenge>> contests_;  // that votes have left
 };
 
 }  // namespace sc
