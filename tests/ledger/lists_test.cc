@@ -17,12 +17,13 @@ class Lists : public LedgerFiles {
   }
   // The host `sure` stamps at 0, and then `h` does.
   std::string outcome_at(int64_t earliest, int64_t latest, std::string_view rows) {
-    set_list(fmt::format("sure,clear,-9,9\n{}", rows));
+    set_list(fmt::format("{}\n{}", sures_row, rows));
     return outcome_of(
         fmt::format("id,host,earliest_ns,latest_ns\na,sure,0,0\nb,h,{},{}\n", earliest, latest));
   }
 
   std::string columns = "host,kind,from_ns,to_ns";
+  std::string sures_row = "sure,clear,-9,9";
 };
 
 TEST_F(Lists, AStampCountsOnlyWhollyInsideItsHostsList) {
@@ -38,6 +39,45 @@ TEST_F(Lists, AStampCountsOnlyWhollyInsideItsHostsList) {
   EXPECT_THAT(to_json(findings), HasSubstr(R"("unlisted":1)"));
   EXPECT_THAT(to_json(check_pair(options, "a", "b").value()),
               AllOf(HasSubstr(R"("order":"uncertain")"), HasSubstr(R"("unlisted":true)")));
+}
+
+class Margins : public Lists {
+ protected:
+  Margins() {
+    columns += ",margin_ns,version";
+    sures_row += ",,";
+  }
+};
+
+TEST_F(Margins, ASpanIsPaddedByTheLargestThatItTouches) {
+  constexpr std::string_view kList = "h,clear,1,99,10,2\nh,clear,100,999,150,2\n";
+  EXPECT_EQ(outcome_at(10, 20, kList), "0/1/0");
+  EXPECT_EQ(outcome_at(11, 99, kList), "1/0/0");
+  EXPECT_EQ(outcome_at(90, 100, kList), "0/1/0");
+  EXPECT_EQ(outcome_at(151, 999, kList), "1/0/0");
+  EXPECT_EQ(findings.doubtful + findings.unlisted, 0);
+  EXPECT_THAT(to_json(check_pair(options, "a", "b").value()),
+              AllOf(HasSubstr(R"("gap_ns":1,)"), HasSubstr(R"("padded":true)")));
+}
+
+TEST_F(Margins, OfSeveralListsTheLargestHolds) {
+  EXPECT_EQ(outcome_at(50, 60, "h,clear,1,99,50,2\nh,clear,1,999,,\nh,clear,40,70,9,2\n"), "0/1/0");
+  EXPECT_EQ(outcome_at(100, 110, "h,clear,1,99,500,2\nh,clear,1,999,,\n"), "1/0/0");
+}
+
+TEST_F(Margins, OneThatAdjoinsAWindowCountsForIt) {
+  EXPECT_EQ(outcome_at(150, 160, "h,clear,1,99,100,2\nh,doubtful,100,199,,2\n"), "0/1/0");
+}
+
+TEST_F(Margins, TheyLeaveTheSerialOrderOfCommitStamps) {
+  set_list("h,clear,-1000000000,1000000000,5000,2\n");
+  options.names[kStamp] = "stamp";
+  EXPECT_EQ(outcome_of("id,host,stamp\na,h,100\nb,h,101\n"), "1/0/0");
+}
+
+TEST_F(Margins, ANegativeOneAndALaterVersionAreRefused) {
+  EXPECT_THAT(outcome_at(50, 60, "h,clear,1,99,-1,2\n"), HasSubstr("negative"));
+  EXPECT_THAT(outcome_at(50, 60, "h,clear,1,99,1,3\n"), HasSubstr("version 3"));
 }
 
 TEST_F(Lists, WhatIsMissingOnlyTakesProofsAway) {

@@ -1,6 +1,7 @@
 #include "platform/page/layout.h"
 
 #include <cerrno>
+#include <utility>
 
 #include "common/wire/codec.h"
 
@@ -103,14 +104,28 @@ tl::expected<Notes, PageFault> PageView::notes() const {
 
 namespace {
 
+bool in_range(ClusterTime time) {
+  return time >= ClusterTime{-kLargestDuration} && time <= ClusterTime{kLargestDuration};
+}
+
+// Empty if it is damaged.
+MarginList list_in(const MarginsRecord::List& record) {
+  if (record.count > record.steps.size() || !in_range(record.since)) return {};
+  MarginList list{record.since};
+  for (ClusterTime from = record.since;
+       const MarginList::Step& step : std::span(record.steps).first(record.count)) {
+    if (!in_range(step.until) || step.until < std::exchange(from, step.until) || step.margin < 0ns)
+      return {};
+    list.steps.push_back(step);
+  }
+  return list;
+}
+
 // Empty if it is damaged, or has another owner.
 DoubtList list_in(const DoubtsRecord& record, uint64_t owner) {
   if (record.checksum != checksum_of(record) || record.owner != owner ||
       record.count > record.windows.size())
     return {};
-  const auto in_range = [](ClusterTime time) {
-    return time >= ClusterTime{-kLargestDuration} && time <= ClusterTime{kLargestDuration};
-  };
   DoubtList list;
   for (const Span& window : std::span(record.windows).first(record.count)) {
     if (!in_range(window.earliest) || !in_range(window.latest) || window.crossed()) return {};
@@ -130,9 +145,17 @@ DoubtList PageView::doubts(const ScopesRecord& scopes) const {
   return list;
 }
 
-const ThirdPart* PageView::third_part() const {
-  const size_t size = std::min<size_t>(file_->size(), file_->at<const PageHeader>()->size);
-  return size < sizeof(PageLayout) ? nullptr : &file_->at<const PageLayout>()->third;
+bool PageView::reaches(size_t offset) const {
+  return std::min<size_t>(file_->size(), file_->at<const PageHeader>()->size) >= offset;
+}
+
+std::optional<PerScope<MarginList>> PageView::margins(uint64_t cluster) const {
+  if (!reaches(sizeof(PageLayout))) return std::nullopt;
+  const MarginsRecord record = file_->at<const PageLayout>()->fourth.margins.load().value;
+  PerScope<MarginList> lists;
+  if (record.checksum != checksum_of(record) || record.cluster != cluster) return lists;
+  for (const Scope scope : kScopes) lists[scope] = list_in(record.lists[scope]);
+  return lists;
 }
 
 tl::expected<PageContents, PageFault> PageView::contents() const {
@@ -146,7 +169,7 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   if (!named) return tl::unexpected(named.error());
 
   PageContents contents{.slot = cluster.generation != 0 ? cluster.delayed().slot : Slot{},
-                        .clock = agents_clocks(std::move(written->clock), cluster.late_vmclock),
+                        .clock = agents_clocks(written->clock, cluster.late_vmclock),
                         .notes = std::move(written->agent),
                         .memory = written->memory,
                         .wall_steps = cluster.wall_steps};
@@ -156,6 +179,7 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   // After the slot: a window is in the list before another takes its place there.
   const DoubtList clusters = doubts(*named);
   for (const Scope scope : kScopes) contents.doubts[scope] = clusters.in_scope(scope);
+  contents.margins = margins(named->cluster);
   // The agent names new scopes before it writes their slots.
   if (first.scope_key != named->key(Scope::cluster)) return contents;
   contents.scopes = {named->cluster, named->ids};
@@ -170,11 +194,10 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
         record.slot.baseline.oscillator == first.slot.baseline.oscillator)
       contents.slots[scope] = loaded.delayed();
   }
-  const ThirdPart* third = third_part();
-  const ScopeMemoryRecord more =
-      third != nullptr ? third->memory.load().value : ScopeMemoryRecord{};
-  if (third == nullptr || more.checksum != checksum_of(more) || more.memory == ScopeMemory{})
-    return contents;
+  if (!reaches(offsetof(PageLayout, fourth))) return contents;
+  const ThirdPart* third = &file_->at<const PageLayout>()->third;
+  const ScopeMemoryRecord more = third->memory.load().value;
+  if (more.checksum != checksum_of(more) || more.memory == ScopeMemory{}) return contents;
   contents.scope_memory = more.memory;
   contents.doubts[Scope::region] =
       list_in(third->doubts[0].load().value, named->key(Scope::region));

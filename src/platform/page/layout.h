@@ -81,6 +81,18 @@ struct DoubtsRecord {
   uint64_t checksum = 0;
 };
 
+struct MarginsRecord {
+  struct List {
+    ClusterTime since;
+    uint64_t count = 0;
+    std::array<MarginList::Step, MarginList::kMostSteps> steps{};
+  };
+
+  uint64_t cluster = 0;
+  PerScope<List> lists;
+  uint64_t checksum = 0;
+};
+
 struct NotesRecord {
   uint64_t size = 0;
   std::array<uint8_t, 1680> bytes{};  // an encoded `Notes`
@@ -104,7 +116,7 @@ struct Notes {
 struct PageHeader {
   uint64_t magic = kPageMagic;
   uint32_t oldest_version = kOldestPageVersion;
-  uint32_t size = 12288;
+  uint32_t size = 16384;
   uint64_t version = kPageVersion;
 
   // A page of format 1 is smaller, and has no scopes.
@@ -149,6 +161,13 @@ struct ThirdPart {
   Twin<ScopeMemoryRecord> memory;
   std::array<uint8_t, 4096 - 2 * sizeof(Twin<DoubtsRecord>) - sizeof(Twin<ScopeMemoryRecord>) - 8>
       spare;
+  uint64_t unused;  // format 6 had its `end` here
+};
+
+// From format 7 on. The library needs none of it.
+struct FourthPart {
+  Twin<MarginsRecord> margins;
+  std::array<uint8_t, 4096 - sizeof(Twin<MarginsRecord>) - 8> spare;
   uint64_t end;  // kPageMagic, by which the writer knows that the file is still whole
 };
 
@@ -156,6 +175,7 @@ struct PageLayout {
   FirstPart first;
   SecondPart second;
   ThirdPart third;
+  FourthPart fourth;
 };
 
 static_assert(sizeof(SlotRecord) == 192 && sizeof(FirstPart) == 4096 &&
@@ -286,8 +306,9 @@ class PageView {
   tl::expected<PageContents, PageFault> contents() const;
 
  private:
-  // Null if the last agent was of an earlier format.
-  const ThirdPart* third_part() const;
+  // Whether the page reaches that far. It doesn't if the last agent was of an earlier format.
+  bool reaches(size_t offset) const;
+  std::optional<PerScope<MarginList>> margins(uint64_t cluster) const;
 
   std::shared_ptr<const Mapping> file_;
 };

@@ -166,7 +166,7 @@ Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) 
   if (!file) return fail("can't map the page {}: {}", path, error_text(file.error()));
 
   PageWriter writer(*file, std::move(claimed.side_lock));
-  (*file)->at<PageLayout>()->third.end = kPageMagic;
+  (*file)->at<PageLayout>()->fourth.end = kPageMagic;
   auto found = PageView::of(*file).and_then(&PageView::contents);
   if (found && found->slot.baseline.oscillator != 0) writer.found_ = std::move(*found);
   return writer;
@@ -179,7 +179,7 @@ bool PageWriter::is_at(const std::string& path) const {
 bool PageWriter::drop_if_damaged() {
   // A cut within a memory page zeroes the rest of it, and causes no fault.
   const PageLayout& page = *file_->at<PageLayout>();
-  const bool whole = page.first.header.magic == kPageMagic && page.third.end == kPageMagic;
+  const bool whole = page.first.header.magic == kPageMagic && page.fourth.end == kPageMagic;
   if (dropped_ || (whole && !file_->detached())) return false;
   file_->detach();
   side_lock_ = {};
@@ -246,6 +246,18 @@ void PageWriter::publish_doubts(const PageScopes& scopes, Scope scope, const Dou
   file_->at<PageLayout>()
       ->third.doubts.at(static_cast<size_t>(scope) - 1)
       .store(record_of(key, doubts));
+}
+
+void PageWriter::publish_margins(uint64_t cluster, const PerScope<MarginList>& margins) {
+  MarginsRecord record{cluster};
+  for (const Scope scope : kScopes) {
+    const auto& [since, steps] = margins[scope];
+    check(steps.size() <= MarginList::kMostSteps, "the margins fit the page");
+    record.lists[scope] = {since, steps.size()};
+    std::ranges::copy(steps, record.lists[scope].steps.begin());
+  }
+  record.checksum = checksum_of(record);
+  file_->at<PageLayout>()->fourth.margins.store(record);
 }
 
 void PageWriter::write_scope_memory(const ScopeMemory& memory) {

@@ -10,6 +10,7 @@
 #include "common/base/bytes.h"
 #include "common/base/result.h"
 #include "common/time/doubt_list.h"
+#include "common/time/margin_list.h"
 #include "common/time/scope.h"
 #include "common/time/slot.h"
 #include "platform/clock/options.h"
@@ -52,7 +53,8 @@ struct PageContents {
   std::optional<UtcOffset> utc;  // of the cluster's slot
   PerScope<DoubtList> doubts;    // each may lack its slot's own window
   std::optional<ScopeMemory> scope_memory;
-  std::optional<LocalTime> watched;  // see PageWriter::publish_watch
+  std::optional<LocalTime> watched;             // see PageWriter::publish_watch
+  std::optional<PerScope<MarginList>> margins;  // absent if the agent is from before format 7
 
   bool own_scopes() const { return scope_memory.has_value(); }
   DoubtList all_doubts(Scope scope = Scope::cluster) const;
@@ -96,6 +98,7 @@ class PageWriter {
   void publish_doubts(uint64_t cluster, const DoubtList& doubts);
   // Likewise for a region or a site. Tools use these once there is a ScopeMemory.
   void publish_doubts(const PageScopes& scopes, Scope scope, const DoubtList& doubts);
+  void publish_margins(uint64_t cluster, const PerScope<MarginList>& margins);
   void write_scope_memory(const ScopeMemory& memory);
   // It names its timescale and never goes wrong with age, so it needn't keep step with the slots.
   void publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset);

@@ -13,6 +13,7 @@
 #include "platform/page/page.h"
 #include "programs/agent_daemon/card_keeper.h"
 #include "programs/agent_daemon/doubt_book.h"
+#include "programs/agent_daemon/margin_book.h"
 #include "programs/agent_daemon/port_watch.h"
 #include "programs/agent_daemon/reach_file.h"
 #include "protocol/agent/agent.h"
@@ -92,7 +93,8 @@ class AgentDriver {
   std::optional<UtcOffset> published_utc_;
   PerScope<SlotChain> chains_;
   Baseline published_baseline_;
-  PerScope<Doubts> doubts_;       // of the scopes that have a steerer
+  PerScope<Doubts> doubts_;  // of the scopes that have a steerer
+  MarginBook margins_;
   PerScope<ScopeId> last_ids_;    // which those are of
   uint64_t next_page_check_ = 0;  // in rounds
   bool own_slots_ = false;        // those on the page are this cluster's

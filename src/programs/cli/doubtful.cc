@@ -5,6 +5,7 @@
 
 #include "programs/cli/commands.h"
 #include "programs/cli/host.h"
+#include "tools/ledger/doubts.h"
 
 namespace sc::cli {
 namespace {
@@ -51,11 +52,13 @@ Result<Times> await_test_of_reads(const DoubtfulOptions& options, HostStates sta
 }
 
 void print_record(const std::string& host, const HostState& state, const char* kind,
-                  const Span& span) {
+                  const Span& span, std::optional<Duration> margin = {}) {
   Json record{{"host", host},
               {"kind", kind},
               {"from_ns", span.earliest.time_since_epoch().count()},
               {"to_ns", span.latest.time_since_epoch().count()}};
+  if (margin) record["margin_ns"] = margin->count();
+  record["version"] = ledger::kListVersion;
   if (state.own_scopes) record["scope"] = name_of(state.scope);
   // On each record, so that no lost line takes it away.
   if (const auto& reboot = state.report.reboots[state.own_scopes ? state.scope : Scope::cluster]) {
@@ -66,14 +69,28 @@ void print_record(const std::string& host, const HostState& state, const char* k
   print_json(record);
 }
 
+// One record for each margin. The times of an agent from before release 0.7.0 have none.
+void print_clear(const std::string& host, const HostState& state, Span time) {
+  const auto print_until = [&](ClusterTime until, std::optional<Duration> margin) {
+    const Span part{time.earliest, std::min(time.latest, until)};
+    if (!part.crossed()) print_record(host, state, "clear", part, margin);
+    time.earliest = std::max(time.earliest, until + 1ns);
+  };
+  if (!state.margins) {
+    print_until(time.latest, std::nullopt);
+    return;
+  }
+  if (!state.margins->steps.empty()) print_until(state.margins->since - 1ns, std::nullopt);
+  for (const auto& [until, margin] : state.margins->steps) print_until(until, margin);
+}
+
 // Each clear time has a record of its own, so that a lost line can only take a proof away.
 void print_clear_times(const std::string& host, const HostState& state, Span listed) {
   for (const Span& window : state.doubts.windows) {
-    const Span before{listed.earliest, std::min(listed.latest, window.earliest - 1ns)};
-    if (!before.crossed()) print_record(host, state, "clear", before);
+    print_clear(host, state, {listed.earliest, std::min(listed.latest, window.earliest - 1ns)});
     listed.earliest = std::max(listed.earliest, window.latest + 1ns);
   }
-  if (!listed.crossed()) print_record(host, state, "clear", listed);
+  print_clear(host, state, listed);
 }
 
 }  // namespace
@@ -81,9 +98,12 @@ void print_clear_times(const std::string& host, const HostState& state, Span lis
 void run_doubtful(const DoubtfulOptions& options) {
   const HostStates first = or_stop(inspect_scopes(options.page));
   const Scope chosen = or_stop(choose_scope(first, options.scope)).scope;
-  const Result<Times> tested = await_test_of_reads(options, first);
+  Result<Times> tested = await_test_of_reads(options, first);
+  // The first look lacks any window that the test has found.
+  const Result<HostStates> last = inspect_scopes(options.page);
+  if (!last) tested = tl::unexpected(last.error());
   // A scope's list serves the narrower ones too, unless those have times of their own.
-  HostStates states = inspect_scopes(options.page).value_or(first);
+  HostStates states = last.value_or(first);
   std::erase_if(states, [&](const HostState& state) {
     return state.own_scopes ? state.scope < chosen : state.scope != chosen;
   });

@@ -120,6 +120,9 @@ Result<HostStates> inspect_scopes(const std::string& page) {
     state.era = slot.era;
     state.doubtful = slot.doubtful;
     state.doubts = contents.all_doubts(scope);
+    // One list serves all scopes, unless they have times of their own.
+    if (const auto& margins = contents.margins)
+      state.margins = (*margins)[contents.own_scopes() ? scope : Scope::cluster];
     // Replies tell only of the cluster's outage.
     if (own && contents.own_scopes()) state.report.outage = {};
     if (state.now && slot.era.id != 0) state.age = *state.now - slot.estimate.as_of;

@@ -6,6 +6,7 @@
 
 #include "common/base/result.h"
 #include "common/time/doubt_list.h"
+#include "common/time/margin_list.h"
 #include "library/reader/c_types.h"
 #include "protocol/agent/report.h"
 #include "tools/admin/view.h"
@@ -29,8 +30,9 @@ struct HostState {
   Result<Span> span;         // or why the read was refused
   int error = SPANCLOCK_OK;  // of that read
   AgentReport report;
-  Era era;                  // id 0: the page holds no span
-  DoubtfulWindow doubtful;  // the latest
+  Era era;                            // id 0: the page holds no span
+  DoubtfulWindow doubtful;            // the latest
+  std::optional<MarginList> margins;  // absent if the agent is from before release 0.7.0
   DoubtList doubts;
   bool own_scopes = false;       // their times may be any way apart
   std::optional<LocalTime> now;  // absent if the clocks have left the page's oscillator

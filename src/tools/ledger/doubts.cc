@@ -53,11 +53,14 @@ void Doubts::add_window(std::string_view host, std::optional<Scope> scope, Edges
   for (const Scope any : kScopes) join(known.own[any].windows, padded(window, furthest_apart(any)));
 }
 
-void Doubts::add_clear(std::string_view host, std::optional<Scope> scope, Edges time) {
+void Doubts::add_clear(std::string_view host, std::optional<Scope> scope, Edges time,
+                       int64_t margin_ns) {
   Host& known = hosts_[std::string(host)];
   if (scope) known.widest = std::min(known.widest.value_or(*scope), *scope);
   known.has_clear_time = true;
-  join((scope ? known.own[*scope] : known.shared).clear, time);
+  List& list = scope ? known.own[*scope] : known.shared;
+  join(list.clear, time);
+  list.raise_margin(time, margin_ns);
 }
 
 void Doubts::add_reboot(std::string_view host, std::optional<Scope> scope, const Reboot& reboot) {
@@ -76,6 +79,23 @@ bool Doubts::Reboot::may_follow(Edges span, int64_t apart) const {
 bool Doubts::List::may_precede_reboot(Edges span, int64_t apart) const {
   return std::ranges::any_of(reboots,
                              [&](const Reboot& reboot) { return reboot.may_follow(span, apart); });
+}
+
+void Doubts::List::raise_margin(Edges time, int64_t margin_ns) {
+  const auto split = [this](int64_t at) {
+    return margins.emplace(at, std::prev(margins.upper_bound(at))->second).first;
+  };
+  const auto end = time.latest == INT64_MAX ? margins.end() : split(time.latest + 1);
+  for (auto step = split(time.earliest); step != end; ++step)
+    step->second = std::max(step->second, margin_ns);
+}
+
+int64_t Doubts::List::margin_of(Edges span) const {
+  int64_t largest = 0;
+  for (auto step = std::prev(margins.upper_bound(span.earliest));
+       step != margins.end() && step->first <= span.latest; ++step)
+    largest = std::max(largest, step->second);
+  return largest;
 }
 
 void Doubts::List::close() {
@@ -136,9 +156,28 @@ void Doubts::widen(std::string_view host, bool commit_stamp, bool names_timescal
   if (!kept || kept->origin == Origin{}) {
     unlist(stamp);
     if (!kept) known.note_in_gap(stamp);
-  } else if (kept->origin != stamp.origin || kept->trust != Trust::sound) {
+    return;
+  }
+  if (kept->origin != stamp.origin || kept->trust != Trust::sound) {
     kept->unique = digest_of(stamp);
     stamp = *kept;
+  }
+  // The serial order of commit stamps is that of their values, however wrong those are.
+  if (!commit_stamp) pad(known, unnamed, stamp);
+}
+
+void Doubts::pad(const Host& known, bool unnamed, Stamp& stamp) {
+  for (const Scope scope : kScopes) {
+    if (stamp.origin[scope] == 0) continue;
+    const Scope listed_in = unnamed ? known.widest.value_or(scope) : scope;
+    Edges& span = stamp.spans[scope];
+    // A span that was widened over a window only adjoins the clear times.
+    const Edges reach = padded(span, stamp.trust == Trust::doubtful ? 1 : 0);
+    const int64_t margin =
+        std::max(known.own[listed_in].margin_of(reach),
+                 known.shared.margin_of(padded(reach, furthest_apart(listed_in))));
+    span = padded(span, margin);
+    if (margin > 0) stamp.trust = std::max(stamp.trust, Trust::padded);
   }
 }
 

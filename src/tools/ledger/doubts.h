@@ -5,6 +5,9 @@
 // A span that touches one of its host's windows may be wrong, but if it is, it was read within the
 // window. So it is widened to cover the window, and then judged like any other. A span outside its
 // host's list may touch a window that nobody has told of, so it could have been read at any time.
+//
+// A clear time has a margin, by which a jump that no sync showed may have made its spans wrong.
+// They are padded by that.
 
 #include <atomic>
 #include <map>
@@ -17,6 +20,9 @@
 #include "tools/ledger/stamp.h"
 
 namespace sc::ledger {
+
+// Of the records of a host's list. Version 2 added the margins.
+inline constexpr int64_t kListVersion = 2;
 
 class Doubts {
  public:
@@ -34,7 +40,8 @@ class Doubts {
 
   // In the time of that scope. With none, the scopes keep within a span of each other.
   void add_window(std::string_view host, std::optional<Scope> scope, Edges window);
-  void add_clear(std::string_view host, std::optional<Scope> scope, Edges time);
+  void add_clear(std::string_view host, std::optional<Scope> scope, Edges time,
+                 int64_t margin_ns = 0);
   void add_reboot(std::string_view host, std::optional<Scope> scope, const Reboot& reboot);
   // After the last of those. Until then, no stamp is in doubt.
   void close();
@@ -69,7 +76,10 @@ class Doubts {
     Ranges clear;
     Ranges listed;  // the clear times, and the windows that adjoin them
     std::vector<Reboot> reboots;
+    std::map<int64_t, int64_t> margins{{INT64_MIN, 0}};  // each by the time from which it holds
 
+    void raise_margin(Edges time, int64_t margin_ns);
+    int64_t margin_of(Edges span) const;  // the largest that it touches
     void close();
     bool may_precede_reboot(Edges span, int64_t apart) const;
   };
@@ -94,6 +104,7 @@ class Doubts {
   // What the host's lists leave of a stamp. Nothing if it lies in a gap of them.
   static std::optional<Stamp> listed_spans(const Host& known, bool commit_stamp, bool unnamed,
                                            const Stamp& stamp);
+  static void pad(const Host& known, bool unnamed, Stamp& stamp);
 
   std::map<std::string, Host, LessInAnyCase> hosts_;
   bool closed_ = false;

@@ -256,6 +256,8 @@ Result<> EventBuilder::take_reboot() {
 Result<const Event*> EventBuilder::finish() {
   event_.reboot.reset();
   if (has(kRebootFrom) || has(kRebootTo) || has(kRebootDrift)) TRY(take_reboot());
+  event_.margin_ns = has(kMargin) ? integers_[kMargin] : 0;
+  event_.version = has(kListFormat) ? integers_[kListFormat] : 1;
   event_.id = has(kId) ? texts_[kId] : "";
   event_.host = has(kHost) ? texts_[kHost] : "";
   event_.names_timescale = has(kTimescale);

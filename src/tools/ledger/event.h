@@ -30,9 +30,11 @@ enum Field : uint8_t {
   kSiteLatest,
   kSiteTimescale,
   kStamp,
-  kRebootFrom,  // these three are of a host's list
+  kRebootFrom,  // the rest are of a host's list
   kRebootTo,
   kRebootDrift,
+  kMargin,
+  kListFormat,
   kOther
 };
 
@@ -106,7 +108,9 @@ struct Event {
   bool is_zero = false;   // its only span is, or its commit stamp
   bool is_dated = false;  // its time may be a real cluster's
   std::vector<std::string_view> after;
-  std::optional<Doubts::Reboot> reboot;
+  std::optional<Doubts::Reboot> reboot;  // these three are of a host's list
+  int64_t margin_ns = 0;
+  int64_t version = 1;
 };
 
 // Gathers one record's fields into an Event.

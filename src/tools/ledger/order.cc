@@ -299,14 +299,20 @@ Result<Doubts> read_doubts(const Options& options) {
   names[kRebootFrom] = "reboot_from_ns";
   names[kRebootTo] = "reboot_to_ns";
   names[kRebootDrift] = "reboot_drift_ppm";
+  names[kMargin] = "margin_ns";
+  names[kListFormat] = "version";
   Input input(options.doubtful_paths, names);
   const auto read = input.scan(1, [&](unsigned /*worker*/, const Event& record) -> Result<> {
     const std::string_view kind = record.id;
     if (record.host.empty()) return fail("this window has no host");
+    if (record.version < 1 || record.version > kListVersion)
+      return fail("this list has version {}, and this spanclock reads only 1 to {}", record.version,
+                  kListVersion);
+    if (record.margin_ns < 0) return fail("margin_ns is {}, which is negative", record.margin_ns);
     const std::optional<Scope> scope = TRY(scope_of_list(record.after));
     if (record.reboot) doubts.add_reboot(record.host, scope, *record.reboot);
     if (kind == "clear")
-      doubts.add_clear(record.host, scope, record.stamp.spans.cluster());
+      doubts.add_clear(record.host, scope, record.stamp.spans.cluster(), record.margin_ns);
     else if (kind == "doubtful" || kind.empty())
       doubts.add_window(record.host, scope, record.stamp.spans.cluster());
     else

@@ -41,6 +41,7 @@ std::string line_of(const Mention& event) {
   if (event.trust == Trust::beside_gap) return text + "  its host's lists have a gap\n";
   text += fmt::format("  [{}, {}]", event.earliest, event.latest);
   if (!event.timescale.empty()) text += " in " + shown(event.timescale);
+  if (event.trust == Trust::padded) text += ", padded by its host's margin";
   return text + (event.trust == Trust::doubtful ? ", widened over a doubtful window\n" : "\n");
 }
 
@@ -74,6 +75,7 @@ Json json_of(const Mention& event) {
   json["earliest_ns"] = event.earliest;
   json["latest_ns"] = event.latest;
   if (!event.timescale.empty()) json["timescale"] = event.timescale;
+  if (event.trust == Trust::padded) json["padded"] = true;
   if (event.trust == Trust::doubtful) json["doubtful"] = true;
   if (event.trust >= Trust::unlisted) json["unlisted"] = true;
   return json;

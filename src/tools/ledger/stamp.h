@@ -59,6 +59,7 @@ using Origin = PerScope<uint16_t>;
 // What its host's list of doubtful windows has made of a stamp.
 enum class Trust : uint8_t {
   sound,
+  padded,      // its spans have been widened by the margin of their clear time
   doubtful,    // its span has been widened over a window
   unlisted,    // the list may lack a window there, so its span has been widened over all time
   beside_gap,  // the same, because another event shows that one of its host's lists was lost
