@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 import subprocess
 import zlib
 from collections.abc import Callable
@@ -94,9 +95,9 @@ def upgrades() -> list[Check]:
 
 
 def models() -> list[Check]:
+    parts = re.findall(r"(?m)^check_(\w+)\(\)", (ROOT / "spec/check").read_text())
     return [Check(f"model/{part}", ["spec/check", part], expected_s=UNMEASURED_S, timeout_s=3600)
-            for part in ("quorum", "sources", "eras", "credit", "tokens", "voters", "scope_eras",
-                         "ties", "words", "rosters", "lemmas")]
+            for part in parts]
 
 
 def fuzz() -> list[Check]:
