@@ -9,7 +9,8 @@ tools=$PWD/build-ci/tools
 # It finds deprecated calls inside libstdc++ 12, which are not ours to mend.
 variant() {
   cmake -S . -B "build-ci/$1" -G Ninja -DCMAKE_BUILD_TYPE=None -DCMAKE_C_COMPILER=clang-19 \
-    -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS="$2 -Wno-deprecated-declarations" "${@:3}"
+    -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS="$2 -Wno-deprecated-declarations" \
+    -DSPANCLOCK_PRECOMPILE=ON -DCMAKE_CXX_COMPILER_LAUNCHER= "${@:3}"
 }
 
 # compile FOLDER [TARGET...]: goes on after an error, so that all else can still be tested.

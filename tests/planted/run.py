@@ -93,7 +93,8 @@ def build(folder: Path, edited: dict[Path, str], bugs: list[Bug]) -> None:
     copy_tree(folder / "source", edited)
     programs = {command.split()[0] for bug in bugs for command in bug.caught_by}
     subprocess.run(["cmake", "-S", folder / "source", "-B", folder / "build", "-G", "Ninja",
-                    "--log-level=WARNING", "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1 -w"],
+                    "--log-level=WARNING", "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1 -w",
+                    "-DSPANCLOCK_PRECOMPILE=ON", "-DCMAKE_CXX_COMPILER_LAUNCHER="],
                    check=True)
     subprocess.run(["cmake", "--build", folder / "build", "--target", *sorted(programs)],
                    check=True)
