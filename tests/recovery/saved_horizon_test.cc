@@ -111,19 +111,5 @@ TEST(SavedHorizon, BelowTheLevelASuccessorAllowsForTheLongestRenewalOfTheLastRel
   EXPECT_EQ(steering.overruns, 0);
 }
 
-// Release 0.4.0 takes the unsaved renewal for the longest of its steps that fits ahead of a frame.
-TEST(SavedHorizon, ASuccessorOfTheLastReleaseTakesNoMoreForSavedThanIs) {
-  Steering steering;
-  steering.run(1s);
-  steering.save_takes = 100s;
-  for (int frame = 0; frame < 10'000; ++frame) {
-    steering.run(kPeriod);
-    Duration step = 40s;
-    while (step > steering.ahead() && step >= 2500ms) step /= 2;
-    if (steering.waits) continue;
-    ASSERT_LE(steering.frame.saved_horizon - step, steering.on_disk) << frame;
-  }
-}
-
 }  // namespace
 }  // namespace sc

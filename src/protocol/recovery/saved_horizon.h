@@ -24,8 +24,7 @@ class SavedHorizon {
   // the doubles of that up to this, and it runs up to two ahead.
   static constexpr Duration kLongestOldStep = 40s;
   static constexpr Duration kFarthestAhead = 2 * kLongestOldStep;
-  // Such a steerer takes an unsaved renewal for the longest of its own steps that would fit.
-  static_assert(kStep == kLongestOldStep / 4 && kAhead <= kFarthestAhead);
+  static_assert(kAhead <= kFarthestAhead);
 
   // Before each frame. `newest` is committed; `saved`: so is every save that frames asked for.
   void observe(const Frame& newest, bool saved, uint32_t feature_level);

@@ -124,7 +124,7 @@ struct Frame {
   // never falls, and rises no faster than `raised_offset`, so that lost frames can be allowed for.
   Duration scope_offset{};
   bool has_every_scope = false;  // a scope without a timeline has never been pinned in this era
-  // Rows are complete without it, so a steerer of release 0.4.0 may drop it.
+  // Rows are complete without it.
   std::optional<SteeringGap> gap;
   // Of an opened frame, and never sent: how much room every limit so far has left the old pins.
   Duration credit{};

@@ -9,7 +9,7 @@
 
 namespace sc {
 
-// Nothing if no steerer of 0.5.0 or later answers, or the member's site gives no time.
+// Nothing if no steerer answers, or the member's site gives no time.
 inline std::optional<Fitness> verdict_on(const Member& member, const ClusterView& view) {
   const ServerStatus* status = view.freshest();
   if (status == nullptr) return std::nullopt;

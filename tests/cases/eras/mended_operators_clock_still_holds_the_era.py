@@ -5,12 +5,11 @@ comes back, with `status` naming a command that helps (docs/guarantees.md).
 Trigger: an hour after a power cut, `recover --no-host-survived` is run on a machine whose clock is
 nine hours fast. The operator does what `status` then says, and sets that clock right. Nothing
 changes. After a change of steerer, a repeat from the right clock doesn't help either. The servers'
-and hosts' clocks were always right. In the control the operator's was too. `last` plays 0.5.0."""
+and hosts' clocks were always right. In the control the operator's was too."""
 
 import os
 import sys
 import time
-from pathlib import Path
 
 from dates import own_wall_clock
 from world import World, until, verdict
@@ -33,8 +32,6 @@ def wait(w):
 
 
 with World() as w:
-    if "last" in sys.argv:
-        w.bin = Path("build-ci/0.5.0/build/bin").resolve()
     own_wall_clock(w.dir).value = 9 * HOUR * 10**9  # of the operator's machine
     w.software_clocks()
     for name in SERVERS + HOSTS:  # the story begins an hour ago

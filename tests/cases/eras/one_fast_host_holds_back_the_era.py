@@ -3,12 +3,10 @@
 Trigger: an hour after a power cut, one host of seven boots with its wall clock nine hours fast (a
 hardware clock in local time). It is the only host of a site of six servers, one of which hears no
 other. No link is cut, and all other clocks are right. The operator runs the `recover
---no-host-survived` that `status` names. In the control that clock is right too. `last` plays it on
-0.5.0."""
+--no-host-survived` that `status` names. In the control that clock is right too."""
 
 import sys
 import time
-from pathlib import Path
 
 from world import World, until, verdict
 
@@ -28,8 +26,6 @@ def wait(w):
 
 
 with World() as w:
-    if "last" in sys.argv:
-        w.bin = Path("build-ci/0.5.0/build/bin").resolve()
     w.software_clocks()
     for name in [*SERVERS, *HOSTS]:  # the story begins an hour ago
         w.jump(name, wall=-HOUR)

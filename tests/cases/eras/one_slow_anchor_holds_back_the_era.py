@@ -1,5 +1,5 @@
 """Right: after a long power cut `recover --no-host-survived` begins an era soon, and one server's
-bad clock is outvoted (C42, C20). Release 0.5.0 is right (argument `0.5.0`).
+bad clock is outvoted (C42, C20).
 Trigger: one of three servers is down for a while, and another's wall clock is a day slow. All then
 lose power for an hour, and all come back, on their own disks and with right wall clocks. In the
 control no clock was slow."""

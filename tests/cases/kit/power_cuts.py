@@ -3,7 +3,6 @@
 import signal
 import sys
 import time
-from pathlib import Path
 
 from world import World, disorder, until, verdict
 
@@ -51,9 +50,6 @@ def power_on_and_read(w: World, hosts: list[str], *words: str) -> None:
 
 
 def found(w: World, hosts: list[str] = H, flags: tuple[object, ...] = ()) -> None:
-    """With the argument `0.5.0`, on that release."""
-    if "0.5.0" in sys.argv:
-        w.bin = Path("build-ci/0.5.0/build/bin").resolve()
     w.software_clocks()
     w.init(dict.fromkeys(S, "east"), *flags)
     power_on(w, hosts)

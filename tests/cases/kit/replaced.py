@@ -1,9 +1,7 @@
 """All three servers are replaced, in twelve changes. The old ones then run again as strays."""
 
 import shutil
-import sys
 import time
-from pathlib import Path
 
 from world import MS, World, until, verdict
 
@@ -17,8 +15,6 @@ def judge_a_host_that_meets_strays(takeovers: int, changes: int) -> None:
         def must(*words: object, at: str = "prod") -> None:
             until(lambda: w.admin(*words, at=at).returncode == 0, 5, f"{words} fails")
 
-        if "0.5.0" in sys.argv:
-            w.bin = Path("build-ci/0.5.0/build/bin").resolve()
         w.software_clocks()
         w.init(dict.fromkeys(OLD, "east"))
         w.start(*OLD)

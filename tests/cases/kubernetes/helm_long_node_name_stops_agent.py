@@ -1,7 +1,7 @@
-"""Right: the chart's agent runs on any node, so after `helm upgrade` from 0.5.0 reads go on (O25,
+"""Right: the chart's agent runs on any node, so after `helm upgrade` reads go on (O25,
 O33).
 Trigger: the node's name has 70 bytes; Kubernetes allows 253. The agent is run by the rendered
-chart's command, with its folders moved. The control has a short name. With `old`, it is 0.5.0."""
+chart's command, with its folders moved. The control has a short name."""
 
 import os
 import re
@@ -14,9 +14,8 @@ from local import cli, cluster, verdict
 NODE = "payments-prod-x7k2p-worker-a-9fq4z"
 if "control" not in sys.argv:
     NODE += ".c.harrowgate-exchange-prod.internal"
-source, build = ("build-ci/0.5.0/source", "build-ci/0.5.0") if "old" in sys.argv else (".", ".")
 chart = subprocess.check_output(
-    [os.environ["HELM"], "template", "clock", f"{source}/packaging/helm/spanclock"], text=True
+    [os.environ["HELM"], "template", "clock", "packaging/helm/spanclock"], text=True
 )
 command = re.findall(r"command: \[(spanclock-agent.*)\]", chart)[0]
 with cluster("--hosts", 0) as (folder, nodes):
@@ -24,7 +23,7 @@ with cluster("--hosts", 0) as (folder, nodes):
     program, *words = command.split(", ")
     page = Path(nodes["runtime_dir"], "page")
     words += ["--config", folder / "c/hosts/a/agent.toml", "--page", page]
-    agent = subprocess.Popen([Path(build, "build/bin", program).resolve(), *words])
+    agent = subprocess.Popen([Path("build/bin", program).resolve(), *words])
     ready = cli("wait", "--ready", "--page", page, "--timeout", 10).returncode == 0
     status = agent.poll()
     agent.kill()

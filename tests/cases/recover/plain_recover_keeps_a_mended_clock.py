@@ -2,12 +2,11 @@
 "if yours was wrong, set it right and repeat the command" (docs/runbook.md).
 Trigger: after a power cut one server of three stays dead, so the operator runs a plain `recover`,
 on a machine whose clock is nine hours fast. They set it right and repeat it. In the control
-it was always right. A refuse_ms of 3 shortens the wait of 18 minutes. `last` plays 0.5.0."""
+it was always right. A refuse_ms of 3 shortens the wait of 18 minutes."""
 
 import os
 import sys
 import time
-from pathlib import Path
 
 from dates import own_wall_clock
 from world import World, until, verdict
@@ -22,8 +21,6 @@ def start(w, servers):
 
 
 with World() as w:
-    if "last" in sys.argv:
-        w.bin = Path("build-ci/0.5.0/build/bin").resolve()
     own_wall_clock(w.dir).value = 9 * 3600 * 10**9
     w.software_clocks()
     w.init(dict.fromkeys(SERVERS, "east"), "--refuse-ms", 3)

@@ -1,5 +1,5 @@
 """Right: hosts that heard of a change stay with the cluster, and not with strays that have made
-fewer changes (C36, C7). Release 0.5.0 is right (argument `0.5.0`).
+fewer changes (C36, C7).
 Trigger: all three servers are replaced, which takes twelve changes. The old ones run again on old
 disks, in a cut. They have 20 takeovers, and then one `settings set` reaches them. The cut heals
 for h1, whose seeds still name them.

@@ -15,7 +15,7 @@ import references
 MOVE = 5_150_000
 SLEW_S = MOVE / 117_000
 config = Path("c/servers/s1/server.toml")
-config.write_text("pulse_rate = 100\n" * ("0.5.0" not in sys.argv) + config.read_text())
+config.write_text("pulse_rate = 100\n" + config.read_text())
 pulses.processes["s1"].terminate()
 pulses.processes["s1"].wait()
 receivers.start_server()
