@@ -9,6 +9,7 @@ Dropping support in the manual would have left both. So whatever this release no
 | who | sign | why that sign |
 | --- | --- | --- |
 | a server from before 0.6.0 | Its datagrams have no hallmark. | It is in the signed header of every one. A dropped datagram is a cut, which every argument already covers. |
+| a command from before 0.6.0 | Its requests bear no pass. | They were exempt from the check of their address, so a recorded one got its whole reply anywhere. |
 | an agent of 0.4.0 | Its request names a machine and a site, and has no attendance. | Its version is only on a card, which its first request lacks. The lab's flood names no site, and so costs a server what it did. |
 
 Such an agent still gets a reply, with no time in it. Its own span then still counts against an operator's word, and its card lets `status` name it.
@@ -42,4 +43,12 @@ The price: a backup from below level 3 that has missed an era is useless, and a 
 A roster of level 1 or 2 still means what it did: sites of one server are unmasked at level 1, and floors are chords. Servers of 0.6.0 read it so, and all must agree.
 The three checks of what each level may be changed to became one: level 1 takes nothing but a rise.
 An agent still doubts the byte that a server of 0.4.0 sets for another reason, since a stray of that release may be switched on at any time.
+A site's new era at level 4 still takes the cluster's number where it can, which remote reads with the library of 0.4.0 need. A study's patch deletes that, but it changes how scopes wait.
 Servers still listen for two of the longest polls that they know of, which also covers most spans that an old agent holds from before the upgrade.
+
+## Checks
+
+The simulator's digests were compared with 0.6.0's for 18 seeds at each of levels 3 and 4. Two things change them: the version on each host's card, and that a vote's payload is now compressed like any other.
+With those two undone, all 36 were the same.
+
+**A port that could not fail.** The case of the old backup now goes by way of 0.6.0, whose agents keep a file. That showed the missed eras, and 0.6.0 passed. With the files deleted, it is 88.9 s out of order.

@@ -43,8 +43,8 @@ TEST_F(Passes, HoldForAMachineOnceItsCommandHasChangedPorts) {
   EXPECT_TRUE(issuer.challenge(sent, Address::v4(0x0a000002, 3), keys, 59s));
 }
 
-TEST_F(Passes, AreOfferedToNeitherOlderCommandsNorForgers) {
-  EXPECT_FALSE(issuer.challenge(request, command, keys, 0s));
+TEST_F(Passes, AreRequiredOfOlderCommandsTooAndOfferedToNoForger) {
+  EXPECT_TRUE(issuer.challenge(request, command, keys, 0s));
   Bytes forged = first;
   forged.back() ^= 1;
   EXPECT_FALSE(issuer.challenge(forged, command, keys, 0s));

@@ -52,8 +52,7 @@ std::optional<Bytes> PassIssuer::challenge(ByteView packet, const Address& from,
                                            const ServerKeys& keys, Duration now) const {
   const Header header = peek(packet).value_or(Header{});
   const auto mark = std::bit_cast<RequestMark>(header.host_key);
-  if ((header.channel != Channel::admin_request && header.channel != Channel::fleet_request) ||
-      mark.hallmark == 0)
+  if (header.channel != Channel::admin_request && header.channel != Channel::fleet_request)
     return std::nullopt;
   Pass pass = pass_for(from, now);
   for (const Pass& valid : {pass, pass_for(from, now - kPeriod)}) {

@@ -16,8 +16,7 @@ namespace sc {
 
 using Pass = std::array<uint8_t, 6>;
 
-// In a command's request it takes the place of `Header::host_key`, which releases before 0.6.0
-// leave 0 and ignore.
+// In a command's request it takes the place of `Header::host_key`.
 struct RequestMark {
   Pass pass{};
   Hallmark hallmark = 0;
@@ -46,7 +45,7 @@ class PassIssuer {
   explicit PassIssuer(const Secret& random) : secret_(random) {}
 
   // What to send in place of a reply. Nothing if the packet bears its pass, or is no authentic
-  // request of a command that knows of passes. `now` never goes back.
+  // request of a command. `now` never goes back.
   std::optional<Bytes> challenge(ByteView packet, const Address& from, const ServerKeys& keys,
                                  Duration now) const;
 
