@@ -50,6 +50,21 @@ Induction takes 5 s and holds for any length. It found no further hole. Planted 
 
 Spin would have needed small integers for times, and its searches of this design never finished without hashing.
 
+## What a reviewer found
+
+Another model attacked the text and mutated the model. It found five wrong orders, all in what the model left out or took as given.
+
+| wrong order | mend |
+| --- | --- |
+| A name was new if its first voters were saved in this era. A cluster on the disks from `init` saves every scope's "first" voters again, and a site was born 30 s below its reads. The model had new names only at its start. | Only `found` or an operator's change makes a name new, until the next gap. The model has that step now. |
+| Only hosts with live leases voted. After the servers' reboot of 30 s, three hosts that had been frozen for 25 s were the only voters. | Lapsed spans vote too. |
+| At `refuse_ms = 1`, the wait before a closing claim is 4 s, and a lease 10. | It waits for both. The reviewer proved the result at that limit too, and at the highest rates. |
+| The text raised a new era by three refusal limits, and the model by a permit's 10 s as well. | The text says both. |
+| The wait after an upgrade from level 4 had no start, and a cut-off site may steer unleased for hours. | It counts from the scope's first leased claim. |
+
+It also found that a site would give up its tether while its region waited out a fence, and return at 266 ms after all; that nothing made sites wait for their region's birth; that one dead server of 0.6.0 stalled the upgrade;
+and that a site whose hosts had coasted for five minutes came back wider than one that had lost them. Those are mended in the text. Nobody has attacked the mends.
+
 ## Do calm pins need widening?
 
 [A patch](base-spans-and-leases.needs.patch) to level 4 prints, for each pin, the offset that it would need: how far its edges lie inside the wider span's.

@@ -16,7 +16,7 @@ sys.path.insert(1, str(Path(__file__).resolve().parents[1]))
 from invariant import invariant  # noqa: E402
 from model import STEPS, Bool, Entry, Model, Request, State, Tie, fresh, is_safe  # noqa: E402
 
-ONLY_WITH_LEASES = ("read_leased", "fence", "close", "by_lease")
+ONLY_WITH_LEASES = ("add_name", "read_leased", "fence", "close", "by_lease")
 
 BORN = "ask_for_birth birth"
 RUNS = f"{BORN} by_base"
@@ -29,6 +29,7 @@ FAULTS_OF_BASE_PINS = {
     "resume_is_not_padded": f"{BORN} {RESUMES}",
     "padding_is_read_before_tokens": f"{RUNS} cluster_frame go_on tokens resume",
     "resume_forgets_own_frames": f"{BORN} cluster_frame by_base cluster_frame go_on resume",
+    "limit_binds_one_frame": f"{BORN} {RESUMES} go_on",
     "second_birth": f"{BORN} {BORN}",
     "birth_after_gap": f"{BORN} gap {BORN}",
     "birth_of_another_era": f"ask_for_birth new_era birth {RESUMES}",
@@ -67,6 +68,7 @@ FAULTS_OF_LEASES = {
                           "read_leased",
     "birth_without_closing": f"{RUNS} new_era go_on read_leased {BORN} read_base",
     "old_name_passes_for_new": f"{RUNS} new_era go_on read_leased {BORN} read_base",
+    "name_stays_new": f"{RUNS} gap {BORN}",
     "closing_is_no_claim": f"{DRIFTS} tokens new_era close ask_for_birth tokens by_lease go_on "
                            "birth read_leased read_base",
     "era_omits_lead": f"{DRIFTS} read_base tokens new_era close {BORN} cluster_frame resume "
@@ -102,6 +104,8 @@ GOALS: dict[str, tuple[str, Callable[[State], Bool]]] = {
         f"{DRIFTS} tokens by_lease", lambda s: And(is_ahead(s), Not(s.term.remembers))),
     "a run that outlives the cluster's era": (
         f"{RUNS} new_era cluster_frame go_on tie take_lead", is_ahead),
+    "a new name that waits for no fence after a gap": (
+        f"gap add_name {RUNS}", lambda s: s.world.at < 1),
     "a birth in a later era": (f"{RUNS} tokens new_era close {BORN} by_base", is_narrow),
 }
 

@@ -27,7 +27,7 @@ def under_lead(s: State, high: Real, lead: Real, date: Real) -> Bool:
 
 
 def has_lapsed(s: State) -> Bool:
-    return Implies(s.pins.has_line, s.pins.line.low > s.pins.expiry)
+    return Implies(s.pins.has_line, s.pins.line.high > s.pins.expiry)
 
 
 def has_no_run(s: State) -> Bool:
@@ -77,9 +77,11 @@ def of_runs(s: State, leases: bool) -> Facts:
     def lapses_since(then: Real) -> Bool:
         return And(then <= world.at, Implies(
             And(leases, pins.has_line),
-            Or(has_lapsed(s), pins.line.low >= pins.expiry - LEASE + SLOW * (world.at - then))))
+            Or(has_lapsed(s), pins.line.high >= pins.expiry - LEASE + FAST * (world.at - then))))
 
     return {
+        "no mark is above the last line": Implies(And(leases, pins.has_line),
+                                                  pins.line.low >= pins.expiry - LEASE),
         "earlier lines have lapsed": Implies(pins.has_old_line,
                                              pins.old_line.high > pins.old_expiry),
         "a steerer's limit covers the last line": Implies(term.has_limit, And(
@@ -105,9 +107,9 @@ def of_newest(s: State) -> Facts:
             newest.bound >= newest.grant,
             base_reaches(s, world.region(newest.tether), newest.bound))),
         "without a gap it knows whether the scope was entered": Implies(
-            newest.has_every_name, newest.entered == world.ever_entered),
+            Or(newest.has_every_name, newest.new_name), newest.entered == world.ever_entered),
         "a new name has had no pins": Implies(
-            And(newest.has_every_name, newest.new_name, Not(newest.entered)),
+            And(newest.new_name, Not(newest.entered)),
             And(Not(s.pins.has_line), Not(s.pins.told)))}
 
 

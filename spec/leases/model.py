@@ -290,11 +290,21 @@ class Model:
         self.given.append(tie.era == entry.era)
         return self.commit(s, replace(entry, has_lead=True, lead=tie.lead, lead_date=tie.date))
 
+    def add_name(self, s: State) -> State:
+        """Rule 14. That such a name has had no run is the assumption on changes of voters."""
+        entry = self.next_entry(s)
+        self.given += [self.leases, Not(s.pins.has_line), Not(s.pins.told),
+                       Not(s.world.ever_entered),
+                       *(request.era != entry.era for request in self.requests)]
+        return self.commit(s, replace(entry, new_name=True, has_lead=True, lead=0,
+                                      lead_date=entry.mark))
+
     def birth(self, s: State) -> State:
         """Rules 5 and 14."""
         request, last, entry = self.any_of(Request, self.requests), s.newest, self.next_entry(s)
         self.given += [
-            last.has_every_name, self.unless("second_birth", Not(last.entered)),
+            Or(last.has_every_name, last.new_name),
+            self.unless("second_birth", Not(last.entered)),
             self.unless("birth_of_another_era", request.era == entry.era),
             self.unless("birth_without_closing",
                         Implies(self.leases, Or(last.new_name, request.closed))),
@@ -320,6 +330,7 @@ class Model:
             offset=self.either("gap_grants_its_padding", padding, offset),
             offset_date=self.either("gap_raises_twice", now.low, date),
             has_every_name=self.either("birth_after_gap", disk.has_every_name, False),
+            new_name=self.either("name_stays_new", disk.new_name, False),
             has_bound=self.either("bound_outlives_gap", disk.has_bound, False),
             has_lead=And(disk.has_lead, self.unless("lead_outlives_era", same_era)),
             lead_date=self.either("gap_renews_lead", now.low, disk.lead_date)))
@@ -417,7 +428,7 @@ class Model:
         """Rule 14."""
         self.given += [self.leases, Not(s.term.has_limit),
                        self.unless("closing_does_not_wait",
-                                   s.world.at > s.term.began_at + READABLE)]
+                                   s.world.at > s.term.began_at + READABLE + LEASE / SLOW)]
         return replace(s, term=replace(s.term, closed=True), pins=replace(
             s.pins, told=self.either("closing_is_no_claim", s.pins.told, False)))
 
@@ -469,7 +480,9 @@ class Model:
             pins = replace(pins, expiry=larger(pins.expiry, pin.low + LEASE))
         term = replace(s.term, has_limit=True, closed=False, began_at=s.world.at,
                        has_fence=self.either("fence_outlives_tokens", s.term.has_fence, False),
-                       limit=Span(smaller(limit.low, pin.high), larger(limit.high, pin.low)))
+                       limit=self.either(
+                           "limit_binds_one_frame", Span(pin.high, pin.low),
+                           Span(smaller(limit.low, pin.high), larger(limit.high, pin.low))))
         if self.fault != "resume_forgets_own_frames":
             term = replace(term, began=cluster.high, began_in=s.world.era)
         return replace(s, pins=self.with_base(pins, base, has_base), term=term)
@@ -492,12 +505,15 @@ class Model:
         return self.frame(s, fresh(Span), span)
 
     def resume(self, s: State) -> State:
-        """Rules 4, 13 and 14. Each edge takes the better of two proofs."""
+        """Rules 4, 13 and 14. Each edge takes the best of three proofs."""
         pin, cluster, term = fresh(Span), self.span_of(s.world.cluster), s.term
         entry, permitted = self.permit(s, cluster)
         region = self.span_of(s.world.region(entry.tether))
         limit = cluster.padded(self.either("resume_is_not_padded", 0, entry.padding)).within(
             region.padded(entry.bound), entry.has_bound)
+        base, has_base = fresh(Span), FreshBool("has_base")
+        self.given.append(Implies(has_base, And(s.pins.has_base, base.covers(s.pins.base))))
+        limit = limit.within(base, has_base)
         waited = Or(And(term.has_fence, pin.low > term.fence,
                         self.unless("fence_outlives_era", term.fenced_in == s.world.era)),
                     And(term.closed, self.is_above_floor(pin, s)))
@@ -519,5 +535,5 @@ def is_safe(s: State) -> Bool:
                Implies(s.pins.has_line, s.pins.line.low <= s.pins.line.high))
 
 
-STEPS = """wait cluster_frame take_bound take_lead birth gap new_era read_base read_leased tie
-           ask_for_birth tokens fence close go_on by_base by_lease resume""".split()
+STEPS = """wait cluster_frame take_bound take_lead add_name birth gap new_era read_base read_leased
+           tie ask_for_birth tokens fence close go_on by_base by_lease resume""".split()
