@@ -138,6 +138,7 @@ enum class Action : uint8_t {
   regions,       // changes that setting
   recover,       // `spanclock recover`
   raise_level,   // to the highest feature level; never undone
+  set_takeover,  // changes takeover_ms
 };
 
 enum class DiskFate : uint8_t { kept, empty, old, torn, corrupt, init };
@@ -184,6 +185,7 @@ struct Fault {
   double requests_per_s = 0;           // storm
   uint32_t replays = 0;                // storm
   Duration fsync{};                    // slow-disk
+  Duration takeover{};                 // set-takeover
   SiteIndex site = 0;                  // add-server
   std::vector<std::string> anchor_sites;
   std::optional<uint32_t> anchors_per_site;

@@ -259,7 +259,8 @@ std::string to_text(const Target& target, const Scenario& scenario) {
 bool needs_target(Action action) {
   return action != Action::cut && action != Action::link && action != Action::add_server &&
          action != Action::rotate_keys && action != Action::anchor_sites &&
-         action != Action::regions && action != Action::recover && action != Action::raise_level;
+         action != Action::regions && action != Action::recover && action != Action::raise_level &&
+         action != Action::set_takeover;
 }
 
 bool hits_only_servers(Action action) {

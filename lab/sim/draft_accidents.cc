@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/cluster/last_era.h"
+#include "protocol/cluster/silence.h"
 #include "scenario/scenario.h"
 #include "sim/draft.h"
 
@@ -179,9 +181,10 @@ class Accident : Incident {
     power_cut(at, disk);
     if (shape_.waits_are_short() && dice_.chance(0.5)) return at + 4 + shape_.era_wait();
     vouch_that_no_host_survived(at + 2, disk == disk_keys("init"));
-    // Unless the operator vouches for the servers' wall clocks, those must catch up with the
-    // hosts'.
-    return at + 4 + (disk == disk_keys("init") ? std::floor(2 * shape_.wall_error_s) : 0);
+    // The date must pass what the hosts' files allow. Unless the operator vouches for the servers'
+    // wall clocks, those must also catch up with the hosts'.
+    return at + 4 + to_seconds(LastEra::kRenewal + kLongestSilence) +
+           (disk == disk_keys("init") ? std::floor(2 * shape_.wall_error_s) : 0);
   }
 
   // Neither may shorten the wait for an era, and a restart may not begin it again.

@@ -59,6 +59,26 @@ TEST(ReachFile, GivesTheNextAgentOfItsClusterTheLatestWindow) {
   EXPECT_FALSE(ReachFile(path, 1)[Scope::site]);
 }
 
+TEST(Reach, ASpanThatIsTooWideTellsOfNoReadAtItsUpperEdge) {
+  Reach wide = sound();
+  wide.estimate.span = {kNoon - 20s, kNoon + 20s};
+  EXPECT_LE(wide.last_era().read, kNoon);
+}
+
+TEST(ReachFile, FollowsTheReadsOfAHostThatCoasts) {
+  ReachFile file({}, 1);
+  const Reach synced = sound();
+  for (Duration age{}; age < 1h; age += 1s) {
+    Reach coasting = synced;
+    coasting.estimate = last_readable(synced.estimate, synced.era, kSynced + age);
+    file.note(Scope::cluster, coasting);
+    const LastEra stored = file[Scope::cluster].value().last_era();
+    const ClusterTime last_read = kNoon + std::min(age, synced.era.readable_for());
+    ASSERT_LE(abs(last_read - stored.read), LastEra::kRenewal);
+    ASSERT_EQ(stored.basis, synced.estimate.basis);
+  }
+}
+
 TEST(ReachFile, AScopeThatWasLeftKeepsNoAbsenceAlive) {
   ReachFile file({}, 1);
   for (const Scope scope : kScopes) file.note(scope, sound());

@@ -1,5 +1,7 @@
 // What bounds the next era survives every meeting of two registers, until the next frame.
 
+#include <numeric>
+
 #include "grown.h"
 #include "protocol/steering/stored_frame.h"
 
@@ -146,6 +148,7 @@ OtherClocks hear(ClockSample& sample, uint32_t host, Duration ahead) {
 
 void pass(const ClockSample& from, ClockSample& to) {
   to.merge(decode<ClockSample>(encode(from)).value());
+  to.merge_extremes(from.extremes());
 }
 
 TEST(OtherClocks, OneHostHasOneSayAndThreeAgree) {
@@ -166,8 +169,58 @@ TEST(OtherClocks, HostsCountOnceWhoeverHeardThem) {
   for (uint32_t host = 2; host < 100; ++host) hear(many, host, 0s);
   pass(few, many);
   pass(many, few);
-  EXPECT_EQ(few.clocks(), (OtherClocks{at(0s), at(0s)}));
+  EXPECT_EQ(few.clocks(),
+            (OtherClocks{.usual = at(0s), .agreed = at(0s), .reached_by_many = at(0s)}));
   EXPECT_EQ(encode(few), encode(many));
+}
+
+// Each host asks one of three servers. Whichever hosts the sample draws, half of all are enough.
+TEST(OtherClocks, HalfOfAnyFleetShowThatTheServersAreSlow) {
+  Random random(1);
+  for (uint32_t hosts = 1; hosts < 300; ++hosts) {
+    std::vector<uint32_t> order(hosts);
+    std::iota(order.begin(), order.end(), 1);
+    std::ranges::shuffle(order, random);
+    std::array<ClockSample, 3> servers;
+    for (uint32_t n = 0; n < hosts; ++n) hear(servers[n % 3], order[n], 2 * n < hosts ? 1h : 0h);
+    pass(servers[2], servers[1]);
+    pass(servers[1], servers[0]);
+    const OtherClocks clocks = servers[0].clocks();
+    EXPECT_EQ(std::max(clocks.usual, clocks.reached_by_many), at(1h)) << hosts;
+  }
+}
+
+TEST(OtherClocks, FastClocksCountIfThereAreManyAndTheyWereNotAsFastBefore) {
+  ClockSample sample;
+  for (uint32_t host = 100; host < 1000; ++host) hear(sample, host, 0s);
+  for (uint32_t host = 50; host < 100; ++host)
+    sample.hear_host(Address::v4(host, 1), host, kFirstDate + 9h, {7, -9h});
+  for (uint32_t host = 1; host < ClockSample::kManyHosts; ++host)
+    EXPECT_EQ(hear(sample, host, 9h).reached_by_many, at(0s));
+  EXPECT_EQ(hear(sample, ClockSample::kManyHosts, 9h).reached_by_many, at(9h));
+}
+
+TEST(OtherClocks, CopiesOfManyMendedClocksGiveWayWithinAMinute) {
+  ClockSample first;
+  ClockSample second;  // hears no host itself
+  for (uint32_t host = 1; host <= 200; ++host) hear(first, host, host <= 20 ? 9h : 0h);
+  pass(first, second);
+  for (Duration elapsed = 1s; elapsed <= 1min; elapsed += 1s) {
+    first.run_on(1s);
+    second.run_on(1s);
+    for (uint32_t host = 1; host <= 200; ++host) hear(first, host, elapsed + host * 1ms);
+    pass(second, first);
+    pass(first, second);
+  }
+  EXPECT_LT(second.clocks().reached_by_many, at(61s));
+}
+
+TEST(OtherClocks, TheNewestStoredFramesCountInAFleetOfAnySize) {
+  std::array<ClockSample, 2> servers;
+  for (uint32_t host = 1; host <= 1000; ++host)
+    servers[host % 2].hear_host(Address::v4(host, 1), host, kFirstDate, {7, 0s, at(host * 1s)});
+  pass(servers[1], servers[0]);
+  EXPECT_EQ(servers[0].clocks().stored, (NewestStored{at(1000s), at(999s)}));
 }
 
 TEST(OtherClocks, TwoHostsDateAnEraThatTheServersMissed) {
@@ -182,12 +235,12 @@ TEST(OtherClocks, TwoHostsDateAnEraThatTheServersMissed) {
 TEST(OtherClocks, TwoHostsShowAFrameThatNoClockMoves) {
   ClockSample sample;
   sample.hear_host(Address::v4(1, 1), 1, kFirstDate, {7, 0s, at(9h)});
-  EXPECT_EQ(sample.clocks(7).stored, ClusterTime{});
+  EXPECT_EQ(sample.clocks(7).stored.by_two, ClusterTime{});
   sample.hear_host(Address::v4(2, 1), 2, kFirstDate, {7, 0s, at(1h)});
   sample.run_on(1min);
-  EXPECT_EQ(sample.clocks(7).stored, at(1h));
-  EXPECT_EQ(sample.clocks(7).stored_by_any, at(9h));
-  EXPECT_EQ(sample.clocks(8).stored, at(1h));
+  EXPECT_EQ(sample.clocks(7).stored.by_two, at(1h));
+  EXPECT_EQ(sample.clocks(7).stored.by_one, at(9h));
+  EXPECT_EQ(sample.clocks(8).stored.by_two, at(1h));
 }
 
 TEST(OtherClocks, TheFurthestAtAnAddressSpeaksUntilItFallsSilent) {

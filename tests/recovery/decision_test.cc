@@ -83,11 +83,16 @@ Twist host_shows(Duration after_cut) {
 }
 Twist hosts_stored(Duration after_cut) {
   return [=](Scene& scene) {
-    scene.stall.clocks.stored = scene.stall.clocks.stored_by_any = kCut + after_cut;
+    scene.stall.stored = scene.stall.clocks.stored = {kCut + after_cut, kCut + after_cut};
   };
 }
 Twist one_host_stored(Duration after_cut) {
-  return [=](Scene& scene) { scene.stall.clocks.stored_by_any = kCut + after_cut; };
+  return [=](Scene& scene) {
+    scene.stall.stored.by_one = scene.stall.clocks.stored.by_one = kCut + after_cut;
+  };
+}
+Twist host_read(Duration after_cut) {
+  return [=](Scene& scene) { scene.stall.stored.read = kCut + after_cut; };
 }
 Twist missed_era_at(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.clocks.missed = kCut + after_cut; };
@@ -121,6 +126,9 @@ Twist one_clock_at(Duration after_cut) {
 }
 Twist hosts_clocks_at(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.clocks = {kCut + after_cut, kCut + after_cut}; };
+}
+Twist many_clocks_at(Duration after_cut) {
+  return [=](Scene& scene) { scene.stall.clocks.reached_by_many = kCut + after_cut; };
 }
 Twist vouched(Word word, Duration ago) {
   return [=](Scene& scene) { scene.vouch(word, ago); };
@@ -231,23 +239,44 @@ TEST(Decide, FollowsTheTable) {
      begins_at(kBound + 1s)},
     {"but frames go on for a while after them", 0s, kWait + 1min, {walls_in_1970, no_other_clock, hosts_stored(45s)},
      begins_at(kBound + 25s)},
-    {"a frame that the disks allow casts no doubt on the date", 20s, 5s, {hosts_stored(45s), trust},
-     begins_at(25s)},
+    {"a frame that the disks allow casts no doubt on the date", 70s, 6s, {hosts_stored(45s), trust},
+     begins_at(76s)},
+    {"but the date must pass those that may have followed it", 20s, 5s, {hosts_stored(45s), trust}, waits(50s)},
     {"they bound the reads that a backup missed", 1h, 0s, {hosts_stored(1h + 2s)}, waits(kBound - 18s)},
-    {"which a word skips if the date fits them", 1h, 5s, {hosts_stored(1h), no_host}, begins_at(1h + 5s)},
-    {"but not if it has gone back", 1h, 5s, {hosts_stored(2h), trust}, waits(kWait + 45s)},
+    {"a word waits until the date has passed them", 1h, 5s, {hosts_stored(1h), no_host}, waits(25s)},
+    {"and no longer", 1h, 30s, {hosts_stored(1h), no_host}, begins_at(1h + 30s)},
+    {"so does trust", 1h, 5s, {hosts_stored(1h), trust}, waits(25s)},
+    {"a host read on after its last frame", 1h, 5s, {hosts_stored(1h), host_read(65min), trust},
+     waits(5min + 27500ms)},
+    {"but not for longer than a span lasts", 1h, 5s, {hosts_stored(1h), host_read(9h), trust},
+     waits(kBound - 25s)},
+    {"the last disks leave such reads to the word", 5min, 5s, {hosts_stored(0s), host_read(5min), trust},
+     begins_at(5min + 5s)},
+    {"it is void if the date has gone back", 1h, 5s, {hosts_stored(2h), trust}, waits(kWait + 45s)},
     {"the era then begins above them", 1h, kWait + 1min, {hosts_stored(2h)}, begins_at(2h + kBound - 20s)},
+    {"by the newer file, if both hosts ran to the end", 1h, kWait + 1min,
+     {hosts_stored(2h), one_host_stored(2h + 25s)}, begins_at(2h + kBound + 5s)},
+    {"one host's file holds an era back, and dates none", 1h, kWait + 1min, {one_host_stored(2h)},
+     waits(1h + kBound - kWait - 80s)},
+    {"nor does an old file bear it out", 1h, kWait + 1min, {hosts_stored(10min), one_host_stored(2h)},
+     waits(1h + kBound - kWait - 80s)},
+    {"it holds back the word", 1h, 5s, {one_host_stored(1h), no_host}, waits(25s)},
+    {"and trust", 1h, 5s, {one_host_stored(2h), trust}, waits(1h + 25s)},
+    {"a cluster on one machine begins above it", 1h, 5s,
+     {one_host_stored(1h), vouched(Word::hosts_gone_undated, 0s)}, begins_at(1h + kBound - 20s)},
+    {"many fast clocks are waited for", 1h, 0s, {many_clocks_at(9h)}, waits(kWait + 8h + gain(1h))},
+    {"and date no era", 1h, kWait, {walls_in_1970, hosts_clocks_at(8h), many_clocks_at(9h)}, waits(1h)},
     {"a missed era that surely led the date", 1h, 5s, {hosts_stored(90min), missed_era_at(91min), no_host},
      begins_at(91min)},
     {"however far", 1h, 5s, {hosts_stored(90min), missed_era_at(24h), vouched(Word::hosts_gone, 10s)},
      begins_at(24h)},
     {"or that may have, since its hosts went off early", 1h, 5s,
      {hosts_stored(10min), missed_era_at(90min), no_host}, begins_at(90min)},
-    {"unless no era can lead so far", 1h, 5s, {hosts_stored(1h), missed_era_at(24h), no_host},
-     begins_at(1h + 5s)},
+    {"unless no era can lead so far", 1h + 1min, 5s, {hosts_stored(1h), missed_era_at(24h), no_host},
+     begins_at(1h + 65s)},
     {"but one host's frame shows that it did", 1h, 5s,
-     {hosts_stored(10min), one_host_stored(24h), missed_era_at(24h), vouched(Word::hosts_gone, 10s)},
-     begins_at(24h)},
+     {hosts_stored(10min), one_host_stored(24h), missed_era_at(25h), vouched(Word::hosts_gone, 10s)},
+     begins_at(25h)},
     {"most servers outvote a frame's lead", 1h, 5s, {frame_alone_leads_by_a_day, no_host},
      begins_at(1h + 5s)},
   };

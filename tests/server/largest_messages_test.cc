@@ -67,7 +67,9 @@ TEST(LargestMessages, AVoteAndAnAckFitWithTheirWatch) {
   vote.newer->history.branches.resize(quorum::kMostBranches);
   EXPECT_LE(quorum::Packed(fullest(vote)).datagrams.size(), kMostFragments);
   EXPECT_EQ(quorum::Packed(fullest(quorum::Ack{.stall = {{watch}}})).datagrams.size(), 1);
-  const Claimed claimed{.watch = encode(fullest(ScopeWatch{watch}))};
+  ScopeWatch of_a_scope{watch};
+  for (uint32_t host = 1; host <= 3; ++host) of_a_scope.stored.hear({host}, {ClusterTime{1s}});
+  const Claimed claimed{.watch = encode(fullest(of_a_scope))};
   EXPECT_LE(body_of(fullest(claimed)).size(), kLargestBody);
 }
 

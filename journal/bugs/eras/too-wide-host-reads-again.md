@@ -12,3 +12,22 @@ A running agent puts the step into the page's span, where no step back undoes it
 as rebooted only if its agent runs.
 
 Another model tried the servers' side: they have heard that host lately, and have not seen it reboot, so `recover` could refuse. But a host that is switched off looks the same, and that is what the word is for.
+
+## A second attempt, for 0.7.0
+
+No rule was found. Each side has two runs that it can't tell apart.
+
+| who | must go on when | and so does when | the cautious branch costs |
+| --- | --- | --- | --- |
+| the reader | The agent was killed a minute ago, and nothing else happened. | The wall clock has also gone forward and back by the same amount. | Reads end within seconds of the agent's death, against promise 3, and the word waits that long. Each upgrade of an agent then races that limit. |
+| the servers | A host was switched off before the steps, and the word is true. | Only its agent was killed. | The word waits 17 minutes whenever a host is unaccounted for. Servers that have restarted can't list the hosts, so for them that is always. |
+
+| idea | why it fails |
+| --- | --- |
+| Ask the kernel how often the clock was set. | It tells only a process that armed a timer beforehand. A step clears the kernel's NTP state, but the NTP daemon then overwrites that. |
+| Let the page's access time record a read from the future. | It is updated once a day at most, and never through a read-only mount. |
+| Let `spanclock now` void the page when it sees a step with no agent. | It would pass the case. But it needs the right to write, and an operator who checks by any other program is no better off. |
+| A second process that outlives the agent. | It is an agent by another name: a container's end kills both. |
+| Begin the new era where the servers' counters say, not at the stepped date. | If the step ended a freeze, hosts that ran on have read past that. |
+
+The steps only mislead the operator. To the servers this is `false-word-that-no-host-survived`, and the runbook already says that a host with a stopped agent has survived.

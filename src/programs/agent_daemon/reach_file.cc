@@ -80,7 +80,9 @@ void ReachFile::note(Scope scope, const Reach& reach) {
   if (std::exchange(noted_[scope], true) && stored && stored->stands_for(reach)) return;
   if (stored && stored->boot != reach.boot)
     stored_.reboots[scope] = stored->reboot_into(reach.estimate.span);
+  const LastEra before = stored.value_or(Reach{}).last_era();
   stored = reach;
+  stored->estimate.basis = before.basis_to_store(reach.last_era());
   unsaved_ = !path_.empty();
 }
 

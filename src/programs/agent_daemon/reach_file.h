@@ -38,7 +38,12 @@ struct Reach {
   std::optional<Span> into(const Span& first, uint64_t present_boot, LocalTime now) const;
   // For another boot, whose first span this is. Nothing if no read of this one can reach that far.
   std::optional<Reboot> reboot_into(const Span& first) const;
-  LastEra last_era() const { return {era.id, lead, estimate.basis}; }
+  LastEra last_era() const {
+    // A span that is too wide gives no read as high as its upper edge.
+    const auto [earliest, latest] = estimate.span;
+    const ClusterTime read = std::min(latest, earliest + 2 * era.refuse);
+    return {.id = era.id, .lead = lead, .basis = estimate.basis, .read = read};
+  }
   bool stands_for(const Reach& later) const;
 
   void fields(auto& visit) { visit(boot, oscillator, era, estimate, tested, window, unseen, lead); }

@@ -77,6 +77,7 @@ void ReplyThread::run() {
     const bool more = serve_sources();
     const auto end = Stopwatch::now();
     busy += end - start;
+    last_turn_.store(start, std::memory_order_relaxed);
     if (end - period_start >= Responder::kLoadPeriod) {
       report_load(std::exchange(busy, 0ns), end - period_start);
       period_start = end;

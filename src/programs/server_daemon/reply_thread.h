@@ -62,11 +62,13 @@ class ReplyThread {
   ReplyThread& operator=(const ReplyThread&) = delete;
   ~ReplyThread();
 
-  // These four are for the control thread.
+  // These five are for the control thread.
   void brief(const Briefing& briefing) { briefing_.put(briefing); }
   std::optional<Handback> next_handback() { return handbacks_.pop(); }
   std::optional<HostKeyName> next_used_key() { return used_keys_.pop(); }
   const ReplyCounts& counts() { return published_counts_.get(); }
+  // Since it last looked at its sockets, which it does every load period even if they are empty.
+  Duration absence() const { return std::chrono::steady_clock::now() - last_turn_.load(); }
 
  private:
   static constexpr size_t kBatch = kRequestsPerTurn;
@@ -94,6 +96,7 @@ class ReplyThread {
   FleetThread::Inlet* fleet_;
   Waker stop_;
   std::atomic<bool> stopping_ = false;
+  std::atomic<std::chrono::steady_clock::time_point> last_turn_ = std::chrono::steady_clock::now();
 
   // The thread's own.
   const UdpSocket* common_;

@@ -5,8 +5,8 @@
 #include <tuple>
 #include <utility>
 
-#include "common/base/random.h"
 #include "common/base/vectors.h"
+#include "common/wire/codec.h"
 
 namespace sc {
 namespace {
@@ -15,46 +15,51 @@ constexpr Duration kSilentAfter = 1min;
 
 bool is_a_date(Duration wall) { return wall != 0ns && WallEstimate::dated(wall); }
 
-uint32_t digest_of_ip(const Address& address) {
-  uint64_t digest = 0;
-  for (const uint8_t byte : address.ip) digest = Random(digest + byte)();
-  return static_cast<uint32_t>(digest);
-}
-
 }  // namespace
-
-bool ClockSample::Reading::is_of_host(const Reading& other) const {
-  return address == other.address || (machine != 0 && machine == other.machine);
-}
 
 bool ClockSample::Reading::supersedes(const Reading& other) const {
   // The furthest clock speaks for the machines at one address. One that has fallen silent beside
   // another may be that one before a reboot.
-  if (machine != other.machine)
+  if (host.machine != other.host.machine)
     return std::pair{age < kSilentAfter, wall} > std::pair{other.age < kSilentAfter, other.wall};
   // A copy of a reading stands still on the network, and in a pause.
   return std::tie(hearings, wall) > std::tie(other.hearings, other.wall);
 }
 
-void ClockSample::add_host(const Reading& host) {
-  const auto same = [&](const Reading& old) { return old.is_of_host(host); };
-  const auto known = std::ranges::find_if(hosts_, same);
-  if (known != hosts_.end() && !host.supersedes(*known)) return;
-  std::erase_if(hosts_, same);
-  hosts_.insert(std::ranges::upper_bound(hosts_, host.address, {}, &Reading::address), host);
-  if (hosts_.size() > kMostHosts) hosts_.pop_back();
+void ClockSample::keep(std::vector<Reading>& list, const Reading& reading, size_t most, auto rank) {
+  const auto same = [&](const Reading& old) { return old.host.is_host(reading.host); };
+  const auto known = std::ranges::find_if(list, same);
+  if (known != list.end() && !reading.supersedes(*known)) return;
+  std::erase_if(list, same);
+  const auto address = [](const Reading& one) { return one.host.address; };
+  list.insert(std::ranges::upper_bound(list, reading.host.address, {}, address), reading);
+  if (list.size() > most) list.erase(std::ranges::max_element(list, {}, rank));
+}
+
+// A clock that has been set back leaves the list, while other servers may still pass its old
+// reading around. Nothing renews that, so it gives way once it is as old as that of a silent host.
+void ClockSample::add_if_far(const Reading& reading) {
+  keep(extremes_.clocks, reading, kManyHosts,
+       [](const Reading& one) { return std::pair{one.age >= kSilentAfter, -one.corrected()}; });
+}
+
+void ClockSample::add_host(const Reading& reading) {
+  keep(hosts_, reading, kMostHosts, [](const Reading& one) { return one.host.address; });
+  add_if_far(reading);
+  extremes_.frames.hear(reading.host, {reading.last.basis, reading.last.read});
 }
 
 void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall,
                             const LastEra& last) {
   if (!is_a_date(wall)) return;
-  Reading host{digest_of_ip(from), machine != 0 ? static_cast<uint32_t>(Random(machine)()) : 0, 1,
-               wall};
-  host.last = last;
-  for (const Reading& old : hosts_) {
-    if (old.is_of_host(host)) host.hearings = std::max(host.hearings, old.hearings + 1);
+  Reading reading{.host = HostName::of(from, machine), .hearings = 1, .wall = wall, .last = last};
+  for (const auto* list : {&hosts_, &extremes_.clocks}) {
+    for (const Reading& old : *list) {
+      if (old.host.is_host(reading.host))
+        reading.hearings = std::max(reading.hearings, old.hearings + 1);
+    }
   }
-  add_host(host);
+  add_host(reading);
 }
 
 void ClockSample::hear_operator(Duration wall, Word word) {
@@ -68,6 +73,19 @@ void ClockSample::merge(const ClockSample& other) {
   if (other.operators_.supersedes(operators_)) operators_ = other.operators_;
 }
 
+Bytes ClockSample::extremes() const { return encode(extremes_); }
+
+void ClockSample::merge_extremes(ByteView bytes) {
+  const Extremes other = decode<Extremes>(bytes).value_or(Extremes{});
+  for (const Reading& reading : other.clocks) add_if_far(reading);
+  extremes_.frames.merge(other.frames);
+}
+
+void ClockSample::forget_hosts() {
+  hosts_.clear();
+  extremes_ = {};
+}
+
 void ClockSample::run_on(Duration elapsed) {
   const auto run = [&](Reading& reading) {
     if (!is_a_date(reading.wall) || !is_a_date(reading.wall + elapsed)) return;
@@ -75,6 +93,7 @@ void ClockSample::run_on(Duration elapsed) {
     reading.age = std::min(reading.age + elapsed, kSilentAfter);
   };
   std::ranges::for_each(hosts_, run);
+  std::ranges::for_each(extremes_.clocks, run);
   run(operators_);
 }
 
@@ -93,14 +112,11 @@ OtherClocks ClockSample::clocks(uint64_t known_era) const {
   }
   std::ranges::sort(times, std::greater{});
   if (times.size() >= 2) clocks.missed = ClusterTime{times[times.size() / 2]};
-  // Of any era, since one that began on old disks may have a lower number than an earlier one.
-  std::vector<ClusterTime> bases;
-  for (const Reading& host : hosts_) {
-    if (is_a_date(host.last.basis.time_since_epoch())) bases.push_back(host.last.basis);
+  if (extremes_.clocks.size() == kManyHosts) {
+    clocks.reached_by_many =
+        ClusterTime{std::ranges::min(extremes_.clocks, {}, &Reading::corrected).corrected()};
   }
-  std::ranges::sort(bases, std::greater{});
-  if (!bases.empty()) clocks.stored_by_any = bases[0];
-  if (bases.size() >= 2) clocks.stored = bases[1];
+  clocks.stored = extremes_.frames.newest();
   return clocks;
 }
 

@@ -5,8 +5,11 @@
 
 #include <vector>
 
+#include "common/base/bytes.h"
 #include "common/wire/address.h"
+#include "common/wire/later.h"
 #include "protocol/cluster/last_era.h"
+#include "protocol/quorum/stored_frames.h"
 #include "protocol/quorum/wall_estimate.h"
 #include "protocol/quorum/word.h"
 
@@ -21,9 +24,9 @@ struct OtherClocks {
   ClusterTime agreed;  // what most of the hosts have reached, and at least kEnoughHosts
   // The time of an era that the servers have missed, by most hosts that had it, and at least two.
   ClusterTime missed;
-  // The horizon of the newest frame of the cluster that two hosts have stored. No clock moves it.
-  ClusterTime stored;
-  ClusterTime stored_by_any;  // the same by one host, which can only bear `missed` out
+  // What kManyHosts have reached, of all that were heard. It may hold an era back, but dates none.
+  ClusterTime reached_by_many;
+  NewestStored stored;  // of the cluster's scope
 
   bool operator==(const OtherClocks&) const = default;
 };
@@ -31,9 +34,14 @@ struct OtherClocks {
 // All that the servers have heard of them in one outage. A reading runs on until the same clock is
 // heard again, so silence takes nothing back. Servers pass the sample around, and all come to hold
 // the same one, whoever heard what.
+//
+// In a larger fleet the sample is a fair draw, so it can date an era. But it may miss what half of
+// the hosts show. So the furthest clocks and the newest stored frames are kept beside it.
 class ClockSample {
  public:
   static constexpr size_t kMostHosts = 31;
+  // No more than half of any fleet that doesn't fit the sample.
+  static constexpr size_t kManyHosts = (kMostHosts + 1) / 2;
 
   // `machine` may be 0. A `wall` of 0 tells nothing.
   void hear_host(const Address& from, uint64_t machine, Duration wall, const LastEra& last = {});
@@ -42,7 +50,10 @@ class ClockSample {
   void hear_operator(Duration wall, Word word = Word::hosts_gone);
   void merge(const ClockSample& other);
   void run_on(Duration elapsed);
-  void forget_hosts() { hosts_.clear(); }
+  void forget_hosts();
+  // What is kept beside the sample. It travels apart, since servers of 0.6.0 know only the sample.
+  Bytes extremes() const;
+  void merge_extremes(ByteView bytes);
 
   bool empty() const { return hosts_.empty() && operators_.hearings == 0; }
   uint32_t operators_hearings() const { return operators_.hearings; }
@@ -53,23 +64,34 @@ class ClockSample {
 
  private:
   struct Reading {
-    // Digests. The sample keeps the lowest addresses, which is the same draw on every server.
-    uint32_t address = 0;
-    uint32_t machine = 0;
+    HostName host;
     uint32_t hearings = 0;  // of this clock, by any server
     Duration wall{};
     LastEra last;
     Duration age{};
 
-    bool is_of_host(const Reading& other) const;
+    // Less what this clock was ahead of the stamps when its host last had the time.
+    Duration corrected() const { return wall + std::min(last.lead, 0ns); }
     bool supersedes(const Reading& other) const;
-    void fields(auto& visit) { visit(address, machine, hearings, wall, last, age); }
+    void fields(auto& visit) { visit(host, hearings, wall, last, age); }
     bool valid() const { return WallEstimate::dated(wall) && WallEstimate::dated(age); }
   };
 
-  void add_host(const Reading& host);
+  struct Extremes {
+    std::vector<Reading> clocks;  // the furthest
+    StoredFrames frames;
 
-  std::vector<Reading> hosts_;  // by address
+    void fields(auto& visit) { visit(clocks, frames, later()); }
+    bool valid() const { return clocks.size() <= kManyHosts; }
+  };
+
+  // Leaves `list` with one reading of each host, and with the `most` that have the lowest `rank`.
+  static void keep(std::vector<Reading>& list, const Reading& reading, size_t most, auto rank);
+  void add_host(const Reading& reading);
+  void add_if_far(const Reading& reading);
+
+  std::vector<Reading> hosts_;  // the lowest addresses, which is the same draw on every server
+  Extremes extremes_;
   Reading operators_;
   Duration operator_said_{};  // to this server
 };

@@ -42,7 +42,7 @@ struct HostClaim {
   Span span;
   ClusterTime basis;
   bool live = false;              // the request is no replay
-  bool ahead = false;             // it derives from frames well after the server's newest
+  bool ahead = false;             // it derives from a frame that the server lacks
   OscillatorId clock = 0;         // 0: unknown
   Duration searching{};           // it may yet find frames elsewhere, and will say so within this
   bool reads_in_a_scope = false;  // narrower than the cluster's, where spans stay readable longer
@@ -119,13 +119,20 @@ class Watcher {
     std::optional<HostBounds> bounds;
   };
 
+  struct Search {
+    OscillatorId host = 0;
+    LocalTime until;
+  };
+
+  void hear_search(OscillatorId host, bool searching, LocalTime now);
   static bool is_ahead(const Reader& one, const Reader& other);
   void hear_reader(const HostTime& said, const std::optional<HostBounds>& bounds, LocalTime now);
 
   LocalTime began_;
   Duration window_;  // in which every host in reach is heard
   LocalTime listens_until_;
-  std::vector<Reader> readers_;  // the latest, at different addresses
+  std::vector<Reader> readers_;   // the latest, at different addresses
+  std::vector<Search> searches_;  // of hosts that still look for frames elsewhere, the latest last
   bool has_witness_ = false;
   Address fed_;
   LocalTime fed_until_ = LocalTime::min();

@@ -48,6 +48,13 @@ Duration gain_over(Duration age, const Era& era) {
   return std::clamp<Duration>(age, 0ns, 2 * kLongestDownFor) / 1'000'000 * era.oscillator_ppm;
 }
 
+// How far frames may have gone, if a host that ran until they stopped has stored this one. 0 if the
+// disks, which allow for frames up to `steered`, leave nothing to add.
+ClusterTime missed_horizon(ClusterTime stored, ClusterTime steered) {
+  const ClusterTime horizon = stored + LastEra::kRenewal;
+  return stored != ClusterTime{} && horizon > steered ? horizon : ClusterTime{};
+}
+
 // Where a new era stands, and what each way to it still lacks.
 class Outlook {
  public:
@@ -63,13 +70,10 @@ class Outlook {
     lead_ = unknown_lead(era_, floor);
     newest_ = std::max({floor.horizon, stall.basis, stall.hosts.basis});
     date_ = std::max(stall.wall, stall.carried.value_or(stall.wall) - carried_excess(era_));
-    beyond_stored_ = beyond_reads(era_, stall.clocks.stored + LastEra::kRenewal);
     date_missed_era(stall.clocks);
     const ClusterTime steered = std::max(floor.saved_horizon, newest_);
     if (steered != ClusterTime{}) bound_ = beyond_reads(era_, steered);
-    const ClusterTime covered = std::max(steered - LastEra::kRenewal, ClusterTime{});
-    if (stall.of_cluster && stall.clocks.stored > covered)
-      cover_missed_frames(stall.clocks, steered);
+    cover_missed_frames(stall.stored, steered);
     if (floor.horizon != ClusterTime{}) gain_ = gain_over(date_ - floor.horizon, era_);
     if (stall.other_date) doubt_ = std::max(*stall.other_date - carried_excess(era_) - date_, 0ns);
     heed(stall.clocks, std::max(stall.lead.value_or(floor.lead.value_or(0ns)), 0ns));
@@ -77,25 +81,28 @@ class Outlook {
 
   ClusterTime date() const { return date_; }
   ClusterTime bound() const { return bound_; }
+  ClusterTime bound_with_hosts() const { return std::max(bound_, beyond_stored_); }
 
   // The saved horizon ran ahead of the frames. That is waited out too, until the date passes the
   // bound. A wall clock that is behind never does, so the counters end it as well.
   Duration left_unattended() const {
     const Duration left = wait_after(era_, hold_) + lead_ - unsteered();
     return std::max({left + gain_ + doubt_ + behind_, std::min(bound_ - date_, left + ahead_),
-                     frames_missed_ ? beyond_stored_ - std::max(date_, bound_) : 0ns});
+                     left_by_hosts()});
   }
 
   // `vouched` after the word that no host survived. That says nothing of the servers' wall clocks,
   // so it counts only beside another.
   Duration left_on_word(Duration vouched) const {
     if (!borne_out()) return Duration::max();
-    return std::max(left_on_trust(vouched) + lead_ + behind_, bound_ - date_);
+    return std::max(left_on_trust(vouched - lead_ - behind_), bound_ - date_);
   }
   Duration left_on_trust(Duration vouched) const {
-    return left_without_backups(vouched) + gain_ + doubt_;
+    return left_without_backups(vouched - gain_ - doubt_);
   }
-  Duration left_without_backups(Duration vouched) const { return settling(era_) - vouched; }
+  Duration left_without_backups(Duration vouched) const {
+    return std::max(settling(era_) - vouched, last_read_ - date_);
+  }
 
   // The command that gives the word brings a clock of its own.
   bool word_is_enough() const {
@@ -123,22 +130,33 @@ class Outlook {
   // show.
   void date_missed_era(const OtherClocks& others) {
     const ClusterTime missed = others.missed - std::max(others.usual - stall_->wall, 0ns);
-    if (missed <= date_ + kFurthestWallLead || !date_was_past(others.stored_by_any))
+    if (missed <= date_ + kFurthestWallLead || !date_was_past(others.stored.by_one))
       date_ = std::max(date_, missed);
   }
 
-  // The disks may be old copies, so the hosts' files give the bound. If they surely are, and the
-  // date fits those files once its lag is waited out, it only has to pass that bound, and an
-  // operator's word vouches that it needn't.
-  void cover_missed_frames(const OtherClocks& others, ClusterTime steered) {
-    if (others.stored > steered) {
-      frames_missed_ = true;
-      newest_ = others.stored;
-      if (date_was_past(newest_ - std::max(others.usual - stall_->wall, 0ns))) return;
+  // The disks may be old copies, so the hosts' files bound the reads too, and the era waits for the
+  // date to pass that bound. One host is enough for that. It takes two to begin the era at the
+  // bound instead, and a date that is below their frames even once its lag is waited out.
+  void cover_missed_frames(const NewestStored& stored, ClusterTime steered) {
+    const ClusterTime horizon = missed_horizon(stored.by_one, steered);
+    if (horizon == ClusterTime{}) return;
+    beyond_stored_ = beyond_reads(era_, horizon);
+    // An agent looks at its file once in a round.
+    last_read_ =
+        std::clamp(stored.read + LastEra::kRenewal + kLongestSilence, horizon, beyond_stored_);
+    if (stored.by_two > steered) {
+      newest_ = stored.by_two;
+      if (date_was_past(newest_ - std::max(stall_->clocks.usual - stall_->wall, 0ns))) return;
     }
-    bound_ = beyond_stored_;
+    // The files of hosts that ran to the end are up to one renewal apart.
+    const ClusterTime borne_out = std::min(stored.by_one, stored.by_two + LastEra::kRenewal);
+    if (stored.by_two == ClusterTime{} || missed_horizon(borne_out, steered) == ClusterTime{})
+      return;
+    bound_ = beyond_reads(era_, missed_horizon(borne_out, steered));
     ahead_ = std::max(ahead_, LastEra::kRenewal);
   }
+
+  Duration left_by_hosts() const { return beyond_stored_ > bound_ ? beyond_stored_ - date_ : 0ns; }
 
   // An operator may know of more than the servers have counted. That stands as far as most servers'
   // clocks bear it out, unless the era can go on, or someone can still read. A server that holds a
@@ -160,11 +178,12 @@ class Outlook {
   void heed(const OtherClocks& others, Duration lead) {
     const bool stand_in = date_ < newest_ && others.agreed != ClusterTime{};
     if (stand_in) bound_ = std::max(bound_, others.agreed + lead);
+    const ClusterTime reached = std::max(others.usual, others.reached_by_many);
     // A lead is carried by the clocks of the servers that recorded it, which may be the slow ones.
     const Duration lag =
-        std::max(others.usual - stall_->wall, others.usual + lead - carried_excess(era_) - date_);
+        std::max(reached - stall_->wall, reached + lead - carried_excess(era_) - date_);
     // A bound that stands still is of use only if it was above the others when the last read ended.
-    const Duration short_by = others.usual + lead - bound_;
+    const Duration short_by = reached + lead - bound_;
     const Duration since_reads = stall_->waited - wait_after(era_, hold_) - lead_ - gain_;
     const bool bound_serves = stand_in || short_by <= std::max(since_reads, 0ns);
     behind_ = std::max((bound_serves ? std::min(lag, short_by) : lag) - doubt_, 0ns);
@@ -174,8 +193,9 @@ class Outlook {
   Era era_;
   Duration hold_{};
   Duration ahead_{};
-  bool frames_missed_ = false;
-  ClusterTime beyond_stored_;  // above all reads, by the hosts' files
+  // By the hosts' files, where those go further than the disks.
+  ClusterTime last_read_;      // above the reads of the hosts that were heard. No word skips this
+  ClusterTime beyond_stored_;  // above all reads
   // How far the date may be below the last read, for each of four reasons.
   Duration lead_{};
   Duration gain_{};
@@ -196,9 +216,10 @@ Way quickest_way(const Outlook& outlook, const Stall& stall) {
   const Duration unattended = outlook.left_unattended();
   if (!stall.vouched) return {unattended, above_all};
   if (stall.word == Word::never_ran) return {0ns, outlook.bound()};
-  if (stall.word == Word::hosts_gone_undated) return {0ns, above_all};
+  const Way at_once{0ns, std::max(outlook.date(), outlook.bound_with_hosts())};
+  if (stall.word == Word::hosts_gone_undated) return at_once;
   if (stall.word == Word::hosts_gone_no_backups) {
-    if (!outlook.can_trust_walls()) return {0ns, above_all};
+    if (!outlook.can_trust_walls()) return at_once;
     return {outlook.left_without_backups(*stall.vouched), outlook.date()};
   }
   if (stall.word == Word::hosts_gone_walls_right && outlook.can_trust_walls())

@@ -29,7 +29,7 @@ struct Stall {
   Duration waited{};  // without a frame
   Watch hosts;
   OtherClocks clocks;
-  bool of_cluster = true;           // and not of a site or region, whose frames hosts don't tell
+  NewestStored stored;              // the hosts' frames of this very scope
   std::vector<std::string> silent;  // members
 
   Era era;               // the latest that the frame or an anchor's span is of; id 0: none

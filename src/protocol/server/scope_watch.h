@@ -11,14 +11,19 @@ namespace sc {
 
 struct ScopeWatch {
   Watch seen{.listened = true};  // the steerer itself times the listening
+  bool interrupted = false;      // but this voter has lately left hosts' requests unread
+  StoredFrames stored;
 
   // Of `Claimed::watch`, which may be empty.
   static ScopeWatch read(ByteView bytes) {
-    return decode<ScopeWatch>(bytes).value_or(ScopeWatch{});
+    ScopeWatch watch = decode<ScopeWatch>(bytes).value_or(ScopeWatch{});
+    watch.seen.listened = !watch.interrupted;
+    return watch;
   }
 
   void fields(auto& visit) {
-    visit(seen.keeps_time, seen.readers, seen.readers_disagree, seen.era, seen.basis, later());
+    visit(seen.keeps_time, seen.readers, seen.readers_disagree, seen.era, seen.basis,
+          later(interrupted, stored));
   }
   bool valid() const { return seen.valid(); }
 };

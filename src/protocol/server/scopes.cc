@@ -102,6 +102,9 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   if (frameless) {
     ScopeWatch watch{seat.watcher ? seat.watcher->watch(now_) : Watch{}};
     watch.seen.keeps_time = seat.keeps_time;
+    watch.interrupted =
+        roster_ && now_ - hosts_return_in(roster_->settings.host_poll) < deaf_until_;
+    watch.stored = seat.stored;
     claimed->watch = encode(watch);
   }
   if (seat.oldest && seat.oldest->basis <= claim.tied_at) claimed->survivor = seat.oldest->from;
@@ -117,6 +120,7 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
     if (std::exchange(seat.horizon, claim.news->horizon) != claim.news->horizon) {
       seat.framed_at = now_;
       seat.watcher.reset();
+      seat.stored = {};
     }
   }
   return true;
@@ -132,6 +136,16 @@ void Scopes::hear_host(ScopeKey key, const HostClaim& claim) {
   if (plausible(claim.span) && claim.span.half_width() <= claim.era.refuse &&
       (!oldest || claim.basis < oldest->basis))
     oldest = claim;
+}
+
+// A host that has rebooted holds no span that would name its scopes, so its site does.
+void Scopes::hear_stored_frames(const Handback& handback) {
+  for (const Scope scope : {Scope::region, Scope::site}) {
+    if (!roster_ || handback.stored[scope] == StoredTime{}) continue;
+    const auto seat = seats_.find({scope, roster_->settings.scopes_of(handback.site)[scope]});
+    if (seat != seats_.end())
+      seat->second.stored.hear(HostName::of(handback.from, handback.clock), handback.stored[scope]);
+  }
 }
 
 // To the rules, this is a restart on a disk that has lost its generation.

@@ -14,6 +14,7 @@
 #include "protocol/server/presence.h"
 #include "protocol/server/scope_steerer.h"
 #include "protocol/server/voter.h"
+#include "protocol/sync/service.h"
 
 namespace sc {
 
@@ -41,6 +42,9 @@ class Scopes {
   bool all_steered() const;
   // What a host holds in that scope, and whether this server has a readable span there.
   void hear_host(ScopeKey key, const HostClaim& claim);
+  void hear_stored_frames(const Handback& handback);
+  // Hosts' requests have gone unread until now.
+  void listen_again(LocalTime now) { deaf_until_ = now; }
   void set_keeps_time(ScopeKey key, bool keeps) { seat_of(key).keeps_time = keeps; }
   // The register that the generations came from was a stray's.
   void leave_history();
@@ -83,6 +87,7 @@ class Scopes {
     std::unique_ptr<ScopeSteerer> steerer;
     bool interrupted = false;  // a pause has just ended this server's term
     std::optional<quorum::Watcher> watcher;
+    StoredFrames stored;  // as hosts have told them in this outage
     bool keeps_time = false;
     std::optional<ClusterTime> tied_at;  // as in the holder's last claim
     std::optional<HostClaim> oldest;     // the readable one with the lowest basis, in this outage
@@ -104,6 +109,7 @@ class Scopes {
   std::map<ScopeKey, Seat> seats_;
   std::shared_ptr<const Roster> roster_;
   LocalTime now_;
+  LocalTime deaf_until_ = LocalTime::min();
   ClusterTime wall_;
   // When the table was written, and the view's `latest` and `steers`.
   std::optional<std::tuple<Generation, bool, bool>> followed_;

@@ -23,6 +23,9 @@ class Server {
   void on_timer(const Now& now, Actions& out);
   void on_saved(uint64_t serial, bool succeeded, const Now& now, Actions& out);
   void on_handback(const Handback& handback, const Now& now);
+  // For as long as a thread that reads hosts' requests has not run for kLongestAbsence. Their
+  // silence then proves nothing, so no operator's word is taken until they have been heard again.
+  void on_hosts_unheard();
   void on_reference(const ReferenceNews& news, const Now& now, Actions& out);
   // Before the first event on the new oscillator. Without it, a new oscillator starts blank.
   void on_parting(const Parting& parting);

@@ -12,7 +12,7 @@ AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 with World() as w:
 
     def lead(what):
-        until(lambda: all(w.now(h) for h in H), 30, "the hosts don't read")
+        until(lambda: all(w.now(h) for h in H), 70, "the hosts don't read")
         time.sleep(1)
         span = until(lambda: w.now("h1"), 5, "h1 doesn't read")
         print(f"{what}: stamps lead the date by {span[0] / 1e9 - time.time():.1f} s", flush=True)

@@ -18,7 +18,7 @@ with World() as w:
             w.host(h, "east")
 
     def reading():
-        until(lambda: all(w.now(h) for h in H), 20, "the hosts don't read")
+        until(lambda: all(w.now(h) for h in H), 50, "the hosts don't read")
 
     def steerer():
         until(lambda: w.status().get("steerer"), 20, "no steerer")

@@ -45,7 +45,8 @@ def power_on_and_read(w: World, hosts: list[str], *words: str) -> None:
     start_hosts(w, hosts)
     if words:
         until(lambda: w.admin("recover", "--yes", *words).returncode == 0, 30, "no recovery")
-    until(lambda: all(map(w.now, hosts)), 20, "the hosts don't read")
+    # After a restore, the date must first pass the 30 s that the hosts' files leave open.
+    until(lambda: all(map(w.now, hosts)), 50, "the hosts don't read")
     time.sleep(2)
 
 

@@ -40,7 +40,7 @@ with net.Net([3], hosts=1, direct=True, remote=False, burst=0) as w:
     w.start(*w.core, *w.hosts)
     net.until(lambda: w.status().get("steerer"), 20, "no steerer")
     net.until(lambda: w.admin("recover", "--no-host-survived", "--yes", t=20) == 0, 30, "recover")
-    net.until(lambda: w.whole() and not unmasked(w), 10, "not back")
+    net.until(lambda: w.whole() and not unmasked(w), 40, "not back")
     if "control" not in sys.argv:
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
             to = socket.inet_ntoa(packet[16:20]), int.from_bytes(packet[22:24], "big")
