@@ -36,6 +36,9 @@ Covered spans hide the wrong hosts from their own syncs. With no challenge they 
 Challenging only the minority would be right for those, and spare the sound majority. But it would leave a frozen majority wrong, and a wrong read ranks above a wide one.
 So the server challenges every host of its site whose span misses either side. The test is on the span, since it knows only a sample of the hosts by name.
 
+A server whose own counter runs wild sees shifted hosts too. In one seed it was one of a site's two servers, its challenge took the hosts' spans, and nothing was left to show which server lied, so reads were refused.
+A host now ignores a challenger whose span contradicts its own. A liar whose span still overlaps can make sound hosts widen and report a window; asking for two challengers would end that, and was not built.
+
 | five of seven hosts lose 5 ms | 0.6.0 | now |
 | --- | --- | --- |
 | sound hosts | 3.5 ms out of order | in order, with a window |
