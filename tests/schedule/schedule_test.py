@@ -109,6 +109,16 @@ class LatenessTest(unittest.TestCase):
             done = subprocess.run([sys.executable, "-Bc", script], cwd=ROOT / "tests/cases/kit")
             self.assertEqual(done.returncode, status)
 
+    def test_a_late_case_is_wrong_after_a_crash_or_a_read_out_of_order(self) -> None:
+        ended = "watch_for_crash(Popen('kill -{} $$', shell=True)).wait()".format
+        for scene, status in {ended("KILL"): LATE, ended("PIPE"): 1,
+                              "watch_for_disorder(lambda: 0)": LATE,
+                              "watch_for_disorder(lambda: 1)": 1}.items():
+            script = f"from verdicts import *; {scene}; verdict(False, 'wide', late=True)"
+            done = subprocess.run([sys.executable, "-Bc", script], cwd=ROOT / "tests/cases/kit",
+                                  capture_output=True, text=True)
+            self.assertEqual((done.returncode, done.stdout.splitlines()[-1]), (status, "wide"))
+
     def test_the_watch_sees_a_stall(self) -> None:
         os.environ.pop(SHARED_LOG, None)
         watch, began = StallWatch(), raw()

@@ -5,6 +5,8 @@ import os
 import subprocess
 import sys
 
+from verdicts import watch_for_crash
+
 if "SC_INSIDE" not in os.environ:  # own network, mounts and process ids: nothing outlives this
     os.environ["SC_INSIDE"] = "1"
     os.execvp(
@@ -30,7 +32,7 @@ os.chdir("/run/t")
 
 
 def start(*argv, log="log"):
-    return subprocess.Popen(argv, stderr=open(log, "a"))
+    return watch_for_crash(subprocess.Popen(argv, stderr=open(log, "a")))
 
 
 def server(name):

@@ -1,15 +1,38 @@
 """How a case ends."""
 
+import signal
 import sys
+from collections.abc import Callable
 from pathlib import Path
+from subprocess import Popen
 from typing import NoReturn
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "support"))
 from check import LATE  # noqa: E402
 
+# A crash or a wrong read may be what made a case wide, and no stall excuses those. Each of these
+# describes one that it has seen, or gives "".
+_checks_before_replay: list[Callable[[], str]] = []
+
+
+def watch_for_crash(process: "Popen[bytes]") -> "Popen[bytes]":
+    def crash() -> str:
+        as_meant = process.poll() in (None, 0, -signal.SIGKILL, -signal.SIGTERM)
+        return "" if as_meant else f"a process ended by itself: {process}"
+
+    _checks_before_replay.append(crash)
+    return process
+
+
+def watch_for_disorder(count: Callable[[], int]) -> None:
+    _checks_before_replay.append(lambda: f"{n} reads were out of order" if (n := count()) else "")
+
 
 def verdict(broken: object, figure: object, late: object = False) -> NoReturn:
     """Prints the figure, and exits. `late` is for a width or a deadline that a stall of the machine
     could spoil, and `broken` for all else, such as reads out of order."""
+    if late and (seen := [text for check in _checks_before_replay if (text := check())]):
+        print(*seen, sep="\n")
+        broken = True
     print(figure)
     sys.exit(1 if broken else LATE if late else 0)
