@@ -8,6 +8,8 @@ from time import sleep
 
 from net import LIB, MS, Net, sys, verdict
 
+TIMEOUT = 4
+
 with Net([3, 3], hosts=2, burst=1, remote=False, rtt_ms=2) as w:
     w.delay["a", "a"] = 0 if "control" in sys.argv else 2500
     w.heal()
@@ -29,10 +31,11 @@ with Net([3, 3], hosts=2, burst=1, remote=False, rtt_ms=2) as w:
         )
         sleep(0.25)
     verdict(
-        any(errors),
+        {*errors} - {0, TIMEOUT},
         (
             f"{sum(map(bool, errors))} of 12 remote reads in the site's scope failed (errors"
             f" {errors}, 4 is a timeout of 2 s); a host there reads {w.width('ha1', 'site')} ms in"
             " that scope"
         ),
+        late=TIMEOUT in errors,
     )

@@ -9,6 +9,7 @@ import time
 
 from lan import agent_on, machine, on, server_on, status
 from sandbox import now, ready, sh
+from verdicts import verdict
 
 for n in (1, 2, 3, 9):
     machine(n)
@@ -45,8 +46,9 @@ restart(2), time.sleep(2), restart(3)
 time.sleep(25)
 error, low, high = now(clock)
 width = (high - low) / 2e6
-print(
+verdict(
+    state not in ("following", "steering") or error != 0,
     f"10 s after its restart s1 is {state}; 25 s after the others', the host's half-width is"
-    f" {width:.2f} ms"
+    f" {width:.2f} ms",
+    late=width >= 5,
 )
-sys.exit(state not in ("following", "steering") or error != 0 or width >= 5)

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from world import BIN, MS, World, until, verdict
 
+NO_ANSWER = 3
 control = sys.argv[1:] == ["control"]
 with World() as w:
     first, joiners = ["s1", "s2", "s3"], [f"n{n}" for n in range(20)]
@@ -38,11 +39,12 @@ with World() as w:
     took, after = time.monotonic() - began, w.status()
     failed = sum(code != 0 for code in codes)
     verdict(
-        failed,
+        {*codes} - {0, NO_ANSWER},
         (
             f"{failed} of 20 commands timed out, in {took:.1f} s;"
             f" {len(after['members']) - 3} servers joined; the roster's version rose by"
             f" {after['roster_version'] - before['roster_version']};"
             f" {after['epoch'] - before['epoch']} takeovers"
         ),
+        late=NO_ANSWER in codes,
     )
