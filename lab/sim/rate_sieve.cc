@@ -19,25 +19,14 @@ void RateSieve::add(const ServedSpan& served) {
   Track& track = track_of(served);
   const double ceiling = track.levels.fast(served.span.latest, served.at);
   const double floor = track.levels.slow(served.span.earliest, served.at);
-  if (ceiling < track.ceiling || floor > track.floor) bounding_.push_back(served);
+  if (ceiling < track.ceiling || floor > track.floor) kept_.push_back(served);
   track.ceiling = std::min(track.ceiling, ceiling);
   track.floor = std::max(track.floor, floor);
-
-  const double high = track.levels.fast(served.span.earliest, served.at);
-  while (!track.highest.empty() && track.highest.back().level <= high) track.highest.pop_back();
-  track.highest.push_back({high, served});
-  const double low = track.levels.slow(served.span.latest, served.at);
-  while (!track.lowest.empty() && track.lowest.back().level >= low) track.lowest.pop_back();
-  track.lowest.push_back({low, served});
 }
 
 void RateSieve::take(std::vector<ServedSpan>& kept) {
-  kept.insert(kept.end(), bounding_.begin(), bounding_.end());
-  for (const Track& track : tracks_) {
-    for (const Reach& reach : track.highest) kept.push_back(reach.served);
-    for (const Reach& reach : track.lowest) kept.push_back(reach.served);
-  }
-  bounding_.clear();
+  kept.insert(kept.end(), kept_.begin(), kept_.end());
+  kept_.clear();
   tracks_.clear();
 }
 

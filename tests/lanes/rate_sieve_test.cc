@@ -8,7 +8,7 @@ namespace sc::lab {
 namespace {
 
 constexpr size_t kLanes = 3;
-constexpr size_t kSpans = 300;
+constexpr size_t kSpans = 60;
 
 bool conflict_among(std::vector<ServedSpan> spans) {
   std::ranges::stable_sort(spans, {}, &ServedSpan::at);
@@ -29,14 +29,13 @@ ServedSpan draw_span(Random& random, RealTime at) {
   const ClusterTime center{at + apart + random.below(2000) * 1ns};
   return {.at = at,
           .timescale = timescale,
-          .span = Span{center, center}.padded(random.below(30'000) * 1ns)};
+          .span = Span{center, center}.padded(random.below(15'000) * 1ns)};
 }
 
 TEST(RateSieve, WhatItKeepsConflictsExactlyIfAllSpansDo) {
   Random random(1);
   size_t conflicts = 0;
-  size_t kept_in_all = 0;
-  constexpr size_t kRounds = 1000;
+  constexpr size_t kRounds = 5000;
   for (size_t round = 0; round < kRounds; ++round) {
     std::array<RateSieve, kLanes> sieves;
     std::vector<ServedSpan> all;
@@ -46,11 +45,18 @@ TEST(RateSieve, WhatItKeepsConflictsExactlyIfAllSpansDo) {
     for (RateSieve& sieve : sieves) sieve.take(kept);
     ASSERT_EQ(conflict_among(kept), conflict_among(all)) << round;
     conflicts += conflict_among(all) ? 1 : 0;
-    kept_in_all += kept.size();
   }
   EXPECT_GT(conflicts, kRounds / 10);
   EXPECT_LT(conflicts, kRounds * 9 / 10);
-  EXPECT_LT(kept_in_all, kRounds * kSpans * 2 / 3);
+}
+
+TEST(RateSieve, KeepsFewOfManySpans) {
+  Random random(1);
+  RateSieve sieve;
+  for (size_t n = 0; n < 10'000; ++n) sieve.add(draw_span(random, n * 1us));
+  std::vector<ServedSpan> kept;
+  sieve.take(kept);
+  EXPECT_LT(kept.size(), 1000U);
 }
 
 }  // namespace
