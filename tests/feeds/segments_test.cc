@@ -80,6 +80,25 @@ TEST(Segments, OpenEachFolderThatTheyMakeToReaders) {
     EXPECT_EQ(status(folder / made).permissions(), std::filesystem::perms{0755}) << made;
 }
 
+TEST(Segments, AreWithdrawnBesideTheirWriterUntilItsNextWrite) {
+  const TempFolder folder;
+  Segments::withdraw(folder.path());
+  EXPECT_TRUE(is_empty(folder.path()));
+  Segments writer = must(Segments::open(folder.path()));
+  const SegmentBound bound{system_clock(CLOCK_MONOTONIC_COARSE), 1ms, 1000};
+  for (const int version : {1, 2}) {
+    const Path file = folder / (version == 1 ? "shm" : "shm0");
+    must(writer.write(bound));
+    ASSERT_TRUE(read_segment(file, version));
+    const auto generation = field<uint16_t>(must(read_file(file)), 14);
+    Segments::withdraw(folder.path());
+    EXPECT_FALSE(read_segment(file, version));
+    const std::string bytes = must(read_file(file));
+    EXPECT_EQ(field<uint16_t>(bytes, 14), generation + 2) << "or readers keep their copies";
+    EXPECT_GT(field<int64_t>(bytes, 48) * 1ns, 24h) << "for those that ignore the status";
+  }
+}
+
 TEST(Segments, KeepTheirFilesAndHaveOneWriter) {
   const TempFolder folder;
   const Path link = folder / "link";

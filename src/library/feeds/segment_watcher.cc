@@ -17,8 +17,9 @@ constexpr Duration kReadersGrace = 5s;
 // The clock by which readers age a segment.
 Duration monotonic() { return system_clock(CLOCK_MONOTONIC_COARSE); }
 
-// Returns whether the agent's last write may be from before a step, as when it was paused.
-bool await_agents_end(int lifeline, const WallStepAlarm& alarm) {
+// The agent may be paused, so each step withdraws the bound. Returns whether the agent's last write
+// may still have been of a bound from before a step.
+bool await_agents_end(int lifeline, const WallStepAlarm& alarm, const Path& folder) {
   std::array<pollfd, 2> fds{{{lifeline, POLLIN}, {alarm.fd(), POLLIN}}};
   auto& [ended, step] = fds;
   Duration suspect_until = Duration::min();
@@ -26,6 +27,7 @@ bool await_agents_end(int lifeline, const WallStepAlarm& alarm) {
     wait_for(fds, std::nullopt);
     if (step.revents == 0) continue;
     alarm.clear();
+    Segments::withdraw(folder);
     suspect_until = monotonic() + kReadersGrace;
   }
   return monotonic() < suspect_until;
@@ -45,18 +47,20 @@ bool bound_lasts(const Path& page, const WallStepAlarm& alarm) {
 }
 
 // It keeps none of the agent's output open, and a signal to the agent's process group misses it.
-// SIGTERM ends it, so that no service manager waits for it before the next agent may start.
+// SIGTERM ends it, so that no service manager waits for it before the next agent may start. A
+// SIGHUP that is meant to reload the agent doesn't.
 [[noreturn]] void watch(int lifeline, const Path& page, const Path& folder) {
   name_this_thread("segment-watcher");
   setsid();
   dup2(lifeline, STDIN_FILENO);
   closefrom(STDIN_FILENO + 1);
+  std::signal(SIGHUP, SIG_IGN);
   sigset_t none;
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
 
   const WallStepAlarm alarm;
-  const bool voided = await_agents_end(STDIN_FILENO, alarm) || !bound_lasts(page, alarm);
+  const bool voided = await_agents_end(STDIN_FILENO, alarm, folder) || !bound_lasts(page, alarm);
   // A dying agent may release its lock after the lifeline. If the next agent has taken the lock,
   // the segments are its to judge.
   if (std::error_code ignored; voided && exists(folder, ignored)) {

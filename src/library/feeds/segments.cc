@@ -49,6 +49,7 @@ bool left_its_course(const SegmentSample& earlier, const SegmentSample& later) {
 // A segment in words, of which the first two are its header.
 using Words = std::array<uint64_t, 10>;
 enum Word : uint8_t { as_of_s = 2, as_of_ns, void_s, void_ns, bound_ns };
+constexpr size_t kStatusWord = 8;
 
 Words words_of(const SegmentLayout& layout, uint16_t generation,
                const std::optional<SegmentBound>& known) {
@@ -120,6 +121,20 @@ bool renew_segment(const Mapping& memory, const SegmentLayout& layout, const Seg
   return !memory.detached();
 }
 
+// Each store only takes something back, so any mix with another writer's words is right. The
+// generation is loaded after them, so it is at least that of every copy that lacks them. If it is
+// odd or changes meanwhile, the other writer gives readers the new one.
+void withdraw_segment(const Mapping& memory, const SegmentLayout& layout) {
+  const std::span segment(memory.at<std::atomic<uint64_t>>(), layout.size / 8);
+  const Words unknown = words_of(layout, 0, std::nullopt);
+  for (const size_t word : {kStatusWord, size_t{bound_ns}}) segment[word] = unknown[word];
+  uint64_t header = segment[1];
+  const auto generation = static_cast<uint16_t>(header >> 48);
+  if (generation == 0 || generation % 2 != 0) return;
+  segment[1].compare_exchange_strong(header,
+                                     words_of(layout, next_even(generation), std::nullopt)[1]);
+}
+
 }  // namespace
 
 SegmentSample SegmentSample::take(spanclock* clock, const std::optional<Era>& era) {
@@ -180,6 +195,14 @@ Result<> Segments::write(const std::optional<SegmentBound>& bound) {
       written = fail("can't write ClockBound's {}: {}", layout.name, last_error());
   }
   return written;
+}
+
+void Segments::withdraw(const Path& folder) {
+  for (const SegmentLayout& layout : kLayouts) {
+    const Fd file(::open((folder / layout.name).c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+    const auto memory = Mapping::of(file.get(), true).value_or(nullptr);
+    if (memory && memory->size() >= layout.size) withdraw_segment(*memory, layout);
+  }
 }
 
 }  // namespace sc

@@ -56,6 +56,9 @@ class Segments {
   // the folder's lock.
   static Result<Segments> open(const Path& folder, Duration patience = 0s);
   Result<> write(const std::optional<SegmentBound>& bound);
+  // Sets them to "unknown" until the next `write`. It takes no lock, so that it also works beside a
+  // writer that is paused.
+  static void withdraw(const Path& folder);
 
  private:
   struct File {
