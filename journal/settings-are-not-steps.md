@@ -45,3 +45,8 @@ so the guest's time is its count of instructions. A cluster of three servers and
 | −1 ms, 15, three by zero; the same twice over; with TAI's offset set twice | not reached | 0 |
 
 A step by zero 3 ms after a real one costs nothing. After 1 ms, or at once, the agent dropped its time, as the first table predicts. A running agent covered all of seven pairs of +5 ms and a step back, from 0 to 3 ms apart.
+
+## A second opinion
+
+Another model looked for a rule that keeps 0.4 s for a late count and still passes a step by zero, and found none. Keeping the rung timer beside the new one doesn't help, since both of those events count on the old timer and neither on the new.
+We know no system call that waits for another process's setting of the clock to return. A step by zero that comes first is harmless, since a timer that has not rung ignores it.

@@ -14,7 +14,12 @@ It costs one sleeping process, only with `clockbound_dir`. We had rejected it be
 | Publish the kernel's fastest slew, a tenth | It adds 4 ms at the least, and covers no step. |
 | Layout 2's marker of disruptions | It needs VMClock, and shows no step. |
 
-**Open: until a process of ours has run.** The reader is ClockBound's. It loads the file, reads the wall clock and the coarse monotonic clock, and gives the wall clock plus or minus a bound that grows with the file's age.
+**The part that went next: a paused agent.** A reviewer, another model, refuted the claim that the watcher can't write beside a live agent. It needs no lock to take something back: it stores "unknown" and the widest bound,
+and raises an even generation by compare-and-swap (`Segments::withdraw`). Any mix of those words with the agent's is right, and the agent's next write restores the segment. On a real kernel, 5 ms after a step beside a stopped agent,
+the status was "synchronized" before and is "unknown" now. The cost is up to 20 ms of "unknown" after a step that is too small for the agent to mind (under 20 µs).
+The watcher sleeps while the agent lives, so it doesn't see a fast slew beside a paused agent. That would take 50 more wake-ups a second on every such host.
+
+**Now an assumption: until a process of ours has run.** The reader is ClockBound's. It loads the file, reads the wall clock and the coarse monotonic clock, and gives the wall clock plus or minus a bound that grows with the file's age.
 
 | | the first run | the second |
 | --- | --- | --- |
@@ -24,7 +29,15 @@ It costs one sleeping process, only with `clockbound_dir`. We had rejected it be
 | Its interval | holds cluster time | is the first run's, moved by *S* |
 
 All that we choose is the file, which is the same in both runs. If its status is "synchronized" its bound is finite, and a larger *S* makes the second run wrong. If it is "unknown", the first run has no time either, which ends the feature.
-The kernel can be made to write to a mapped file when a process dies, by a robust futex, but we know no way to make it do so within a step. The exposure lasts for one wake-up, or up to 5 s if the agent is paused, or killed together with its watcher.
-The watcher could cover the pause only by writing beside a live agent. Our `libclockbound.so` has no such exposure.
+The kernel can be made to write to a mapped file when a process dies, by a robust futex, but we know no way to make it do so within a step. The exposure lasts for one wake-up, or up to 5 s if the agent is paused or killed together with its watcher, or is paused in the middle of a write.
+Our `libclockbound.so` has no such exposure.
 
-**Tests.** `segments_outlive_a_killed_agent`, and `segments_miss_a_step_after_a_kill`, which is expected to fail.
+That reviewer tried to refute these two runs, and could not. It weighed three ways to have the kernel write for us, by argument only:
+
+| way | why not |
+| --- | --- |
+| An `io_uring` write, linked to a poll of the step's alarm | The alarm rings after the step has taken effect, and another task does the write. |
+| A BPF program that runs before the clock is set | It needs privileges that the agent lacks, and its maps are no files that a reader can open. |
+| A file whose every read faults into our code | Readers map it once, and a mapped page doesn't fault. |
+
+**Tests.** `segments_outlive_a_killed_agent`, `Segments.AreWithdrawnBesideTheirWriterUntilItsNextWrite`, and `segments_are_read_just_after_a_step`, which is expected to fail.

@@ -1,5 +1,5 @@
 """Right: a reader of ClockBound's segments gets an interval that holds cluster time, or the status
-"unknown" (beyond F4).
+"unknown". docs/guarantees.md assumes that the agent or its watcher runs before such a read.
 Trigger: the agent is killed, and the wall clock is then stepped back by a second. The reader
 adds the step itself, and so reads before any other process has run. The control makes none."""
 
