@@ -52,3 +52,24 @@ The simulator's digests were compared with 0.6.0's for 18 seeds at each of level
 With those two undone, all 36 were the same.
 
 **A port that could not fail.** The case of the old backup now goes by way of 0.6.0, whose agents keep a file. That showed the missed eras, and 0.6.0 passed. With the files deleted, it is 88.9 s out of order.
+
+## What a reviewer found
+
+The reviewer was another model.
+
+**Real agents under XDP.** Agents of 0.4.0, 0.5.0, 0.6.0 and this release synced with a server of 0.6.0, which was then upgraded, given a veth, and flooded so that it gave leases. Their recorded requests were sent again, eight times each.
+The kernel answered none of 608 from 0.4.0, and 91% to 94% of each other release's. The agent of 0.4.0 widened to 4.7 ms in 13 s, and the others stayed under 0.1 ms.
+
+**Cases that had lost their trigger.** With 0.6.0 in the place of 0.4.0, no test met a server that sets the byte `own_scopes` for another reason, though agents still guard against that.
+`upgraded_agent_lists_doubts_as_at_level_4` is back, by way of 0.6.0, and fails without the guard. The two cases of `old_strays.py` have their strays of 0.4.0 again. They pass without that guard, so they check only that such strays cause no disorder.
+
+Four cases were written for quirks of 0.3.0, and the code for those was gone. What they still did, others do, so they were deleted.
+
+| deleted | its quirk | what covers the rest |
+| --- | --- | --- |
+| `stray_of_last_release_takes_commands` | a server tells no history | `recovered_stray_captures_commands` |
+| `upgraded_stray_beats_cluster_of_last_release` | the same | `command_prefers_stray_to_cluster` |
+| `move_after_rollback_makes_strays` | the same | `move_during_upgrade_makes_strays`, and the rollbacks of `tests/upgrade/rolling.py` |
+| `upgrade_unpins_old_site` | an anchor says falsely that it lags | `tests/upgrade/rolling.py` |
+
+The other cases that mix in the last release have lost their first quirks too. They stay, since each tries a command, a file or a procedure across two releases, and can fail there.

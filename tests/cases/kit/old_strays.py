@@ -1,4 +1,5 @@
-"""Servers of 0.6.0 that come back as strays, beside readers of this release."""
+"""Servers of 0.4.0 that come back as strays, beside readers of this release. Their replies set
+the byte by which later servers say that the cluster is at feature level 4."""
 
 import ctypes
 import os
@@ -9,6 +10,7 @@ from pathlib import Path
 
 from world import BIN, LIB, MS, World, disorder, raw, until, verdict
 
+OLDEST = Path(os.environ["RELEASE_0_4_0"]) / "build/bin"
 LAST = Path(os.environ["LAST_RELEASE"]) / "build/bin"
 SERVERS, HOSTS = ["s1", "s2", "s3"], [f"h{n}" for n in range(1, 8)]
 
@@ -35,7 +37,7 @@ def read_remotely(w: World, scope: bytes, record: list) -> None:
 def play(upgrade_agents: bool = False, remote_scope: bytes = b"") -> None:
     with World(relayed=True) as w:
         w.software_clocks()
-        w.bin = LAST
+        w.bin = OLDEST
         w.init(dict.fromkeys(SERVERS, "east"))
         for name in SERVERS:
             w.jump(name, ppm=-90)
@@ -44,10 +46,11 @@ def play(upgrade_agents: bool = False, remote_scope: bytes = b"") -> None:
         for name in HOSTS:
             w.host(name, "east")
         w.healthy()
-        w.bin = BIN
-        for name in ["s1", *HOSTS * upgrade_agents]:
+        w.bin = LAST
+        for name in ["s1", *HOSTS]:
             w.kill(name)
-            w.argv[name][0] = BIN / w.argv[name][0].name
+            release = BIN if upgrade_agents and name in HOSTS else LAST
+            w.argv[name][0] = release / w.argv[name][0].name
             w.start(name)
             w.healthy()
 
@@ -79,6 +82,7 @@ def play(upgrade_agents: bool = False, remote_scope: bytes = b"") -> None:
             text = toml.read_text().replace(f'"{w.shm}/{name}"', f'"{w.shm}/{copy}"')
             toml.write_text(text.replace(f'#{w.number(name)}"', f'#{w.number(copy)}"'))
             w.argv[copy] = [BIN / "spanclock-server", "--config", toml]
+        w.bin = BIN
         w.start(*copies)
         w.healthy()
         if w.admin("settings", "set", "--poll-ms", 150).returncode:
