@@ -103,10 +103,13 @@ static List* peek_gaps(void) {
   return gaps;
 }
 
-bool has_open_gap(void) {
+bool has_open_gap(bool counts_old_past) {
   const List* gaps = peek_gaps();
-  for (int i = 0; i < list_length(gaps); ++i)
-    if (((Gap*)list_nth(gaps, i))->before_ns == PG_INT64_MAX) return true;
+  for (int i = 0; i < list_length(gaps); ++i) {
+    const Gap* gap = list_nth(gaps, i);
+    if (gap->before_ns == PG_INT64_MAX && (counts_old_past || gap->after_ns != kOldPast))
+      return true;
+  }
   return false;
 }
 

@@ -17,7 +17,7 @@ int64 add_gap_to_now(int64 after_ns);
 /* Adds one without an end, which needs no clock. */
 void add_open_gap(int64 after_ns, bool outlasts_rollback);
 
-bool has_open_gap(void);
+bool has_open_gap(bool counts_old_past);
 bool has_old_past_gap(void);
 
 /* The same two for the whole past, as discard_snapshots would. They outlast a rollback. */

@@ -34,7 +34,8 @@ int64 start_of_unwritten_gap(void) {
     return PG_INT64_MAX;
   const int64 last_ns = highest_stamp();
   if (last_ns > 0 && has_triggered_rows()) return kNeverUsed;
-  return !has_open_gap() && (last_ns > 0 || has_restored_scope()) ? last_ns : PG_INT64_MAX;
+  /* The gap over an old past is reopened by itself, so it stands in for no other. */
+  return !has_open_gap(false) && (last_ns > 0 || has_restored_scope()) ? last_ns : PG_INT64_MAX;
 }
 
 bool owes_old_past_gap(void) {

@@ -1,6 +1,7 @@
 #include "runs.h"
 
 #include <access/xlog.h>
+#include <catalog/pg_extension.h>
 #include <fcntl.h>
 #include <fmgr.h>
 #include <miscadmin.h>
@@ -8,6 +9,7 @@
 #include <unistd.h>
 #include <utils/timestamp.h>
 
+#include "catalogs.h"
 #include "tables.h"
 
 static const char* const kTemporaryFiles = "base/" PG_TEMP_FILES_DIR;
@@ -38,6 +40,7 @@ bool has_restarted(void) {
 }
 
 void note_run(int64 gap_end_ns) {
+  lock_object(ExtensionRelationId, InvalidOid, ShareLock);
   /* A run goes on after one of its processes has crashed, and so may the note. */
   XLogFlush(XactLastRecEnd);
   const Note note = {PgStartTime, lock_table(kMarks, NoLock), gap_end_ns};
@@ -59,6 +62,13 @@ List* noted_databases(void) {
 }
 
 void remove_note_of(Oid database) { unlink(path_of(database)); }
+
+void remove_note_of_dropped_extension(void) {
+  /* CREATE EXTENSION leaves its note before it commits, and holds this lock until then. */
+  if (try_lock_object(ExtensionRelationId, InvalidOid, ExclusiveLock) &&
+      !OidIsValid(find_table(kMarks, NoLock)))
+    remove_note_of(MyDatabaseId);
+}
 
 /* For reopen_last_restart. */
 PG_FUNCTION_INFO_V1(sql_downtime_end);

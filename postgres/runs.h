@@ -23,3 +23,6 @@ List* noted_databases(void);
 
 /* For a database that was dropped. */
 void remove_note_of(Oid database);
+
+/* Removes this database's note if it lacks the extension, whose files may be the next to go. */
+void remove_note_of_dropped_extension(void);

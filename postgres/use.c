@@ -16,6 +16,7 @@
 #include "marks.h"
 #include "release.h"
 #include "restore.h"
+#include "runs.h"
 #include "subscriptions.h"
 #include "tables.h"
 #include "timeline.h"
@@ -48,7 +49,8 @@ Marks keep_marks(void) {
 }
 
 /* The closer's visit to a database (closer.h). It is no use of the clock: it ends no restore, and
- * neither adds nor ends a gap. */
+ * neither adds nor ends a gap. Only a commit that finds the closed time old ends an open gap, so
+ * the visit leaves that time alone while there is one. */
 PGDLLEXPORT void close_idle_time(Datum database) {
   pqsignal(SIGTERM, die);
   BackgroundWorkerUnblockSignals();
@@ -58,9 +60,10 @@ PGDLLEXPORT void close_idle_time(Datum database) {
   SetConfigOption("lock_timeout", "50ms", PGC_SUSET, PGC_S_OVERRIDE);
   StartTransactionCommand();
   const Oid id = find_table(kMarks, NoLock);
-  if (OidIsValid(id) && ConditionalLockRelationOid(id, AccessShareLock) &&
-      peek_marks().closed_ns > kNeverUsed && !is_on_new_timeline() &&
-      try_clock(&(spanclock_span){0}))
+  if (!OidIsValid(id))
+    remove_note_of_dropped_extension();
+  else if (ConditionalLockRelationOid(id, AccessShareLock) && peek_marks().closed_ns > kNeverUsed &&
+           !is_on_new_timeline() && !has_open_gap(true) && try_clock(&(spanclock_span){0}))
     close_past_time();
   CommitTransactionCommand();
 }

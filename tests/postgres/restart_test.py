@@ -31,6 +31,14 @@ class Restarts(LedgerCase):
     def assert_refused(self, db: Connection, at_ns: int) -> None:
         self.assertRaisesRegex(errors.SnapshotTooOld, "restarted", snapshot, db, at_ns)
 
+    def await_visits(self) -> None:
+        """Until the closer has been to each database, and more than a second has been closed."""
+        self.create_ledger(idle := self.create_database(f"idle_{self.name}"))
+        with self.witness.connect() as clock:
+            for _ in range(3):
+                now_ns = latest(clock)
+                wait_until(lambda: value(idle, CLOSED) > now_ns, "the closer")
+
     def test_only_the_downtime_is_refused_and_one_call_reopens_it(self) -> None:
         down_ns = self.time_during_a_restart()
         self.assert_refused(self.db, down_ns)
@@ -74,10 +82,7 @@ class Restarts(LedgerCase):
         stamp = value(busy, "CALL spanclock.propose()")
         busy.execute(f"CALL spanclock.commit_at({stamp}); PREPARE TRANSACTION 'open'")
         self.addCleanup(busy.execute, "ROLLBACK PREPARED 'open'")
-        self.create_ledger(idle := self.create_database("idle"))
-        for _ in range(3):  # so each database has had a visit since
-            now_ns = latest(self.cleanup.enter_context(self.witness.connect()))
-            wait_until(lambda: value(idle, CLOSED) > now_ns, "the closer")
+        self.await_visits()
         self.assertLess(value(busy, CLOSED), stamp)
         self.assertLess(value(self.db, CLOSED), down_ns)
 
@@ -88,6 +93,23 @@ class Restarts(LedgerCase):
             wait_until(lambda: value(db, CLOSED) > now_ns, "the closer")
         self.db.execute("CREATE DATABASE twin TEMPLATE brief")
         self.db.execute("DROP DATABASE brief")
+
+    def test_the_closer_leaves_an_open_gap_for_the_next_commit_to_end(self) -> None:
+        self.db.execute("INSERT INTO spanclock.gaps VALUES (0, 9223372036854775807, 'promotion')")
+        self.await_visits()
+        self.db.execute("INSERT INTO entries VALUES (2)")
+        self.assertEqual(snapshot(self.db, stamps(self.db)[2]), [1, 2])
+
+    def test_the_closer_forgets_a_dropped_extension_but_not_one_that_is_being_made(self) -> None:
+        notes = self.server.folder / "base/pgsql_tmp/pgsql_tmp_spanclock"
+        own = "SELECT oid::text FROM pg_database WHERE datname = current_database()"
+        note = notes / value(self.db, own)
+        self.assertTrue(note.exists())
+        self.db.execute("CALL spanclock.discard_snapshots(); DROP EXTENSION spanclock CASCADE")
+        wait_until(lambda: not note.exists(), "the note's removal")
+        self.db.execute("BEGIN; CREATE EXTENSION spanclock")
+        self.await_visits()
+        self.assertTrue(note.exists())
 
     def test_a_dump_before_the_first_use_refuses_the_downtime_too(self) -> None:
         down_ns = self.time_during_a_restart()
