@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from fixtures import SECOND, LedgerCase, latest, snapshot, stamps
+from fixtures import SECOND, LedgerCase, latest, propose_entry, snapshot, stamps
 from psycopg import connect, errors, OperationalError
 from servers import Connection, Postgres, open_folder, value, wait_until
 
@@ -154,6 +154,7 @@ class EarlyRelease(LedgerCase):
         self.assertEqual(list(stamps(self.connect())), [1])
 
     def test_a_moved_database_can_choose_its_scope_after_a_crash(self) -> None:
+        propose_entry(self.connect(), 3)  # or the closer might show that the next commit is past
         self.db.execute("INSERT INTO entries VALUES (1)")
         self.use_page(self.cluster.pages[1])
         self.restart()

@@ -1,5 +1,6 @@
 """Scenes that several cases set on the servers of pg.py."""
 
+import contextlib
 import signal
 import subprocess
 import sys
@@ -34,6 +35,13 @@ def commit_and_show(db, amount):
     """Gives a time after the commit, and its snapshot."""
     db.execute(f"INSERT INTO entries VALUES ({amount})")
     return (at := present(db)), snapshot(db, at)
+
+
+def reopen_any_restart(db: psycopg.Connection) -> psycopg.Connection:
+    """As a start script would. Otherwise the restart's gap would hide whatever else is lost."""
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        db.execute("CALL spanclock.reopen_last_restart()")
+    return db
 
 
 def prepare_entry(db: psycopg.Connection, amount: int) -> int:

@@ -6,6 +6,7 @@ import sys
 
 import psycopg
 from pg import databases, present, snapshot
+from pg_scenes import reopen_any_restart
 from world import verdict
 
 with databases() as (world, server):
@@ -21,7 +22,7 @@ with databases() as (world, server):
     original.crash()
     (backup.data / "standby.signal").unlink()
     backup.start()
-    db = backup.connect()
+    db = reopen_any_restart(backup.connect())
     kept = snapshot(db, early)
     try:
         again = snapshot(db, late)

@@ -9,6 +9,7 @@ import time
 
 import psycopg
 from pg import databases, present, snapshot
+from pg_scenes import reopen_any_restart
 from world import verdict
 
 control = sys.argv[1:] == ["control"]
@@ -35,7 +36,7 @@ with databases() as (world, server):
         audit.join()
         pg.crash()
         pg.start()
-        db = pg.connect()
+        db = reopen_any_restart(pg.connect())
         try:
             after = snapshot(db, at)
         except psycopg.errors.SnapshotTooOld:

@@ -6,7 +6,7 @@ import shutil
 import sys
 
 from pg import REFUSAL, answer, databases
-from pg_scenes import go_back_to_backup
+from pg_scenes import go_back_to_backup, reopen_any_restart
 from world import verdict
 
 
@@ -18,5 +18,5 @@ def replace(path, content):
 
 with databases() as (world, server):
     at, shown = go_back_to_backup(pg := server("a"), replace, sys.argv[1:] != ["control"])
-    again = answer(pg.connect(), at)
+    again = answer(reopen_any_restart(pg.connect()), at)
 verdict(again not in (shown, REFUSAL), f"the server showed {shown}, and its backup gives {again}")

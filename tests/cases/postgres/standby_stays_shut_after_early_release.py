@@ -35,12 +35,15 @@ with pg.databases() as (world, server):
     db = primary.ledger()
     standby = server("b", PRELOAD, host="no-agent", copy_of=primary)
     db.execute("ALTER DATABASE postgres SET spanclock.early_release = on")
+    # Without this open proposal, the closer might show the standby that the commit is past.
+    db.execute("BEGIN; INSERT INTO entries VALUES (0); CALL spanclock.propose()")
     primary.connect().execute("INSERT INTO entries VALUES (1)")
     catch_up()
     if not control and answers(standby):
         print("could not set the scene: the standby answered without a clock")
         sys.exit(2)
 
+    db.rollback()
     db.execute("ALTER DATABASE postgres RESET spanclock.early_release")
     primary.connect().execute("INSERT INTO entries VALUES (2)")
     horizon = pg.one(db, "SELECT horizon_ns FROM spanclock.marks")
