@@ -33,7 +33,7 @@ So an idle database would have lost all of its idle time.
 
 With one idle database, on three cores of a busy machine: the gap began 0.30, 0.59, 0.71, 0.73 and 1.09 s before five crashes. In 20 s the server used 0.19 s of CPU and wrote 1,176 bytes of WAL.
 
-One thing broke: a server that `pg_rewind` has copied from a live source needs the WAL that the source wrote meanwhile. `rewound_primary_changes_snapshot` loses its source at once, and set no scene in one run of five. That is the likely cause, though it was not traced, and the case now runs without the worker.
+One thing broke: a server that `pg_rewind` has copied from a live source needs the WAL that the source wrote meanwhile. `rewound_primary_changes_snapshot` loses its source at once, and set no scene in one run of five. With a worker that writes four times as often, the rewound server was seen to wait for a consistent state for good. The case now runs without the worker.
 
 ## Which past is old
 
@@ -54,3 +54,17 @@ The script from 3 to 4 lost its guesses too. It makes the same objects as before
 - A machine that goes back to a snapshot of its memory doesn't restart. It looks like one that was paused. The cautious branch is a gap for every stall and every outage of the clock, in a running server.
 - A disk that went back under 0.6.0 left no gap, and a database that began at version 4 keeps that past.
 - The new library closes an old past in a database of version 4 only at the update.
+
+## A second model's review
+
+**A snapshot of memory stays undecidable.** The reviewer tried to find a rule, and failed. In one run the machine is saved, takes a commit, shows it, and is restored 200 ms later with counters that ran on.
+In the other it is idle for those 200 ms. Its memory, disk, clocks and next sync are then the same.
+
+| rule | why it fails |
+| --- | --- |
+| A gap for each freeze that the agent finds | Counters that ran on show no freeze. |
+| A gap whenever the closer has missed a round | The lost time may be shorter than any round. |
+| A gap for each disruption that a VMClock reports | It is safe where there is one, at the price of a gap for each live migration. Most machines have none, so the assumption would stay. |
+| A witness on another machine, which each `read_at` waits for | It decides the case, but only with state that is assumed not to go back with the machine. The servers keep none for a host. |
+
+It found three bugs in version 5: [a gap that the update hid](bugs/postgres/update-hides-an-unused-restores-gap.md), [gaps that commits no longer ended](bugs/postgres/closer-keeps-commits-from-ending-a-gap.md), and visits that went on after `DROP EXTENSION`.
