@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 
+from verdicts import watch_for_crash
 from world import LIB, World, until, verdict
 
 HOSTS = [f"h{n}" for n in range(64)]
@@ -56,6 +57,7 @@ with World() as w:
         w.host(host, "east")
     until(lambda: all(half_width(w, host) for host in ("good", *HOSTS)), 30, "no span")
     merger = example(w, "stream_merger", "good", "127.0.0.1", "0", stderr=subprocess.PIPE)
+    watch_for_crash(merger)
     port = merger.stderr.readline().split()[-1]
     writer = example(w, "stream_writer", "good", "127.0.0.1", port)
     for host in HOSTS:
@@ -81,11 +83,14 @@ with World() as w:
         print("could not set the scene: the healthy writer had only", len(acked), "acknowledged")
         sys.exit(2)
     longest = max(streamed.get(number, end) - at for number, at in acked.items())
+    out = set(streamed)
+    lost = set(range(max(out, default=0))) - out  # a later event came out, so these never will
 verdict(
-    False,
+    lost,
     (
         f"of {len(acked)} acknowledged events of the healthy writer, {len(streamed)} came out in"
-        f" {end - start:.1f} s; the longest was held {longest:.3f} s after its acknowledgement"
+        f" {end - start:.1f} s; the longest was held {longest:.3f} s after its acknowledgement,"
+        f" and {len(lost)} were lost"
     ),
     late=longest > 3,
 )
