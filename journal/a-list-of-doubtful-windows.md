@@ -81,4 +81,4 @@ Whoever keeps a ledger often knows which boot wrote what, as from a log for each
 - A list holds the windows that the agent found. [Some jumps get none](../docs/clocks.md#when-all-clocks-jump-together).
 - The library gives only the latest window.
 
-Tests: the cases `earlier_windows_are_lost` and `last_release_keeps_no_list`, `Lists.*`, `DoubtList.*` and `Daemon.EveryWindowOutlastsARestartAndANewPage`.
+Tests: the cases `earlier_windows_are_lost` and `agent_of_0_4_0_keeps_no_list`, `Lists.*`, `DoubtList.*` and `Daemon.EveryWindowOutlastsARestartAndANewPage`.

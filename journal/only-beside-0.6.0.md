@@ -62,6 +62,7 @@ The kernel answered none of 608 from 0.4.0, and 91% to 94% of each other release
 
 **Cases that had lost their trigger.** With 0.6.0 in the place of 0.4.0, no test met a server that sets the byte `own_scopes` for another reason, though agents still guard against that.
 `upgraded_agent_lists_doubts_as_at_level_4` is back, by way of 0.6.0, and fails without the guard. The two cases of `old_strays.py` have their strays of 0.4.0 again. They pass without that guard, so they check only that such strays cause no disorder.
+Nothing tested any more that the time under an agent of 0.4.0 is never listed as clear, though such an agent may still be the last to have written a page. That case is back too, as `agent_of_0_4_0_keeps_no_list`, and fails without its guard.
 
 Four cases were written for quirks of 0.3.0, and the code for those was gone. What they still did, others do, so they were deleted.
 

@@ -14,6 +14,7 @@ FORMS = [
     "-1000000 w15 0 0 0",
     "-1000000 w15 0 w15 -1000000 w15 0",
     "-1000000 t37 w15 t37 0",  # TAI's offset changes, and is then set to what it is
+    "0 -1000000 t36",  # chronyd starts, and at once makes its first step
 ]
 
 
