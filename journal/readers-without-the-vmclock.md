@@ -33,3 +33,9 @@ Medians of `spanclock_now` in ns, in five turns each on one core of a busy machi
 | --- | --- | --- |
 | TSC | 32.6, 33.0, 20.1, 32.7, 33.7 | 32.6, 33.2, 20.6, 35.9, 34.8 |
 | another, as the agent was made to believe | 167, 158, 157, 173, 172 | 164, 158, 164, 170, 162 |
+
+## Across a rollback
+
+A reviewer, another model, rolled the agent of a page with a late device back to 0.6.0 and forward again, twice. It announced disruptions beside a paused agent and beside none.
+Every reader that had the device refused until the next sync, and this library read without it throughout. From the rollback on the page names the device, so an old library that lacks it is refused, as under 0.6.0.
+The rollback costs the agent its span and lists a doubtful window, since 0.6.0 finds the marker 0 in the slot. So does the next upgrade if there was a disruption in between, since `late_vmclock` is then stale. Both were left.
