@@ -67,4 +67,5 @@ In the other it is idle for those 200 ms. Its memory, disk, clocks and next sync
 | A gap for each disruption that a VMClock reports | It is safe where there is one, at the price of a gap for each live migration. Most machines have none, so the assumption would stay. |
 | A witness on another machine, which each `read_at` waits for | It decides the case, but only with state that is assumed not to go back with the machine. The servers keep none for a host. |
 
-It found three bugs in version 5: [a gap that the update hid](bugs/postgres/update-hides-an-unused-restores-gap.md), [gaps that commits no longer ended](bugs/postgres/closer-keeps-commits-from-ending-a-gap.md), and visits that went on after `DROP EXTENSION`.
+It found four bugs in version 5: [a gap that the update hid](bugs/postgres/update-hides-an-unused-restores-gap.md), [gaps that commits no longer ended](bugs/postgres/closer-keeps-commits-from-ending-a-gap.md), visits that went on after `DROP EXTENSION`, and a worker that never started again once it had ended.
+That one left its lock behind, since a process that ends outside a transaction releases only the locks of the users' method.

@@ -17,10 +17,11 @@ static const long kRoundMs = 1000;
 /* Each visit forks a process, so with many databases a round takes longer instead. */
 static const long kLeastPauseMs = 100;
 
-/* The closer holds this lock for as long as it runs. It belongs to no database. */
+/* The closer holds this lock for as long as it runs. It belongs to no database. It is of the
+ * users' method, since a process that ends outside a transaction releases only those. */
 static LOCKTAG closers_lock(void) {
-  LOCKTAG tag = own_lock(kCloserLock, 0, 0);
-  tag.locktag_field1 = InvalidOid;
+  LOCKTAG tag;
+  SET_LOCKTAG_ADVISORY(tag, InvalidOid, 0, 0, kCloserLock);
   return tag;
 }
 

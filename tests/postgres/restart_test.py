@@ -3,7 +3,7 @@
 
 import unittest
 
-from fixtures import LedgerCase, latest, snapshot, stamps
+from fixtures import SECOND, LedgerCase, latest, snapshot, stamps
 from psycopg import errors
 from servers import Connection, Postgres, value, wait_until
 
@@ -34,6 +34,7 @@ class Restarts(LedgerCase):
     def await_visits(self) -> None:
         """Until the closer has been to each database, and more than a second has been closed."""
         self.create_ledger(idle := self.create_database(f"idle_{self.name}"))
+        latest(idle)  # which starts the closer if none runs
         with self.witness.connect() as clock:
             for _ in range(3):
                 now_ns = latest(clock)
@@ -93,6 +94,12 @@ class Restarts(LedgerCase):
             wait_until(lambda: value(db, CLOSED) > now_ns, "the closer")
         self.db.execute("CREATE DATABASE twin TEMPLATE brief")
         self.db.execute("DROP DATABASE brief")
+
+    def test_a_closer_that_has_ended_is_started_again(self) -> None:
+        wait_until(lambda: value(self.db, CLOSED) > self.shown_ns + SECOND, "the closer")
+        self.assertTrue(value(self.db, """SELECT bool_or(pg_terminate_backend(pid, 60000))
+            FROM pg_stat_activity WHERE backend_type = 'spanclock closer'"""))
+        self.await_visits()
 
     def test_the_closer_leaves_an_open_gap_for_the_next_commit_to_end(self) -> None:
         self.db.execute("INSERT INTO spanclock.gaps VALUES (0, 9223372036854775807, 'promotion')")
