@@ -11,7 +11,7 @@ Found by a model that used the product as a cloud ledger would. With sites of th
 | wait for a third server | A machine that patches itself, or a rollout, would hang for something that never comes |
 | only warn | A script reads the exit code |
 | exit 1 at once | A kubelet stops the pod whatever its hook returns. With an older chart, or while a third server has yet to join, servers would stop together |
-| exit 1 when it would otherwise have exited 0: in its turn, with all others ready | Chosen. The chart passes the flag for sites of under three |
+| exit 1 when it would otherwise have exited 0: in its turn, with all others ready | Chosen. The chart [passes no flag](../kubernetes/helm-hook-fails-on-the-last-image.md) |
 
 The last two sources of a whole cluster still wait for a third, with the flag too: no other site could serve their hosts.
 

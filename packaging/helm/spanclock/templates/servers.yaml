@@ -76,6 +76,7 @@ spec:
           readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2}
           # A rollout waits only for its own site's pods of a higher number, and ignores the disruption budget.
           # A kubelet lets a hook run on when the grace period is shortened, so operators end it by its process id.
+          # It stops the pod however the hook ends, so the hook has no option that the last release's image lacks.
           lifecycle:
             preStop:
               exec:
@@ -84,7 +85,6 @@ spec:
                   - -c
                   - >-
                     echo ${$} > /tmp/waiting; exec spanclock member wait-to-stop "$POD"
-                    {{- if lt (int $site.servers) 3 }} --allow-site-outage{{ end }}
                     {{- $domain := printf "%s.svc.%s" $.Release.Namespace $.Values.clusterDomain }}
                     --staying {{ $.Release.Name }}-staying.{{ $domain }} --staying {{ $.Release.Name }}-agents.{{ $domain }}
                     --published {{ $.Release.Name }}-published.{{ $domain }}
