@@ -23,4 +23,15 @@ Only changes are refused. A monitor's `status --check` on another machine still 
    The second operator last looked before the backup. Every packet that reaches the command, and every file that it has, is the same in both. A is an ordinary reboot, after which changes must work. B breaks the assumption that a disk with the last change answers.
 2. **A false word of one's own.** The operator vouches for strays, by `recover` or, with no notes, by seeds that name only them. The run in which the word is true is the same.
 
+Another model tried to refute both, and could not.
+
+| its attempt | why it fails |
+| --- | --- |
+| For 1: treat every resumption by the disks like a `recover`, and refuse changes until this operator vouches | It is safe in both runs, but every reboot of all servers then needs a word. `stray_with_many_reboots_wins` changes settings after each of four, and would set no scene. The operator knows no more than the command, so it only turns 1 into 2. And a cluster's first start is such a resumption, so no pod could change anything. Argued, not played |
+| For 2: with no notes, refuse after every `recover`, whatever the seeds say | Safe too, but no pod could ever change a cluster that was once recovered. The operator's own `recover` on strays remains either way |
+| A third run, which the notes could decide: five servers shrink to three, and the two that were removed meet one member on an old disk. They leave out no noted member | Played: they elected nobody in 30 s, since a resumption by the disks needs all five |
+
+The clause in the guarantees is no new assumption. It stands in the column of consequences, and run B already breaks the assumption beside it.
+A look by a command of 0.6.0 notes any steered history, and so vouches for it. The rule holds on a machine only from its upgrade on.
+
 **Measured.** The 117 cases of `strays`, `membership` and `recover` ended as expected with no edit to any of them.

@@ -209,7 +209,7 @@ void let_stop(const WaitToStopOptions& options, const std::set<std::string>& mem
 std::string what_it_waits_for(bool cluster_answers, const Spare& spare) {
   if (!cluster_answers) return "the cluster to answer";
   if (spare.verdict == Spare::Verdict::needed) return spare.lacking + " to be ready";
-  return spare.verdict == Spare::Verdict::in_turn ? "its turn" : "proof that it isn't serving";
+  return spare.verdict == Spare::Verdict::in_turn ? "its turn" : "proof that it isn't ready";
 }
 
 class Timeout {
