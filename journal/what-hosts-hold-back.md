@@ -20,7 +20,7 @@ At first the stored read was the span's upper edge, even if that was too wide to
 With the edge capped at what a read can be, 10 runs of 10 passed, and 48 more all counted down from 34 s.
 
 One file now holds an era back, under any word. A host could already put an era's date ahead by showing a frame, so this trusts no more. But only two files move an era's start, since a file has no checksum.
-The price is that one file from the far future stops every era until the wall clocks reach it, or it is deleted and all servers restart.
+At first one file from the far future then [stopped every era](bugs/eras/one-corrupt-file-stops-every-era.md) until all servers restarted.
 
 ## Which clocks hold an era back
 
@@ -53,3 +53,27 @@ In each row the servers hold and hear the same in both runs.
 | Under 16 clocks, and under half, are ahead. | They are fast. | All others are slow. | One host could hold up every era. |
 | Many are ahead, by no more than their files say. | They were always fast. | They were mended in the outage, and the servers' are slow. Only the sample then counts. | Sixteen hosts without NTP hold up every era. |
 | Many were ahead, and have been silent for a minute, while 16 others that agree with the servers still ask. | They were fast, and were replaced. | They were right. Only the sample then counts. | Mended clocks hold up an era for good. |
+
+### A second opinion
+
+Another model tried to refute these rows, and could not. They are now [an assumption's two runs](../docs/guarantees.md#why-a-restore-needs-the-wall-clocks).
+
+| idea | why it fails |
+| --- | --- |
+| Don't wait, but begin the era at the bound, 18 minutes past the last stored frame. | It is safe in both runs of the first row. But stamps then lead the date for months, and the next restore relies on no era having begun ahead of the date. `ANewOneBeginsAboveOneThatTheDisksFromInitHaveLost` allows 100 ms. |
+| Wait the 18 minutes only if a host is missing. | Restored disks can't list the hosts that joined since, so one may always be missing. |
+| Let hosts store each other's reads. | The last reader was alone when it read. |
+
+In the first four rows most clocks have gone back, which 0.6.0's assumption excludes. The last two are excluded only by its "half of a sample of 31".
+That had been reworded to "half of the hosts' or 16 hosts'", which promised too much, so the old words are back.
+
+## Were the tests' longer waits needed?
+
+The same model played each lengthened scenario at its old length. All failed only for want of time at the end.
+
+- All but one wait under a word, on restored disks. In `OneThatIsWaitedForBeginsAboveOneThatWasNotAndThatTheDisksHaveLost` that was the simulated operator's, who steps in near the end. Left alone, the era begins at 117.2 s on 0.6.0, and at 117.1 s now.
+- `hosts-outlast-slow-wall-clocks` has no word. Its wait depends on the age of the hosts' files. With the cut at 105, 115, 118, 122, 125 or 135 s, both builds wait the same 53 to 79 s, to within 0.4 s. Only at the test's 120 s has the file now just been renewed.
+- `seed-41001665` gives its last word 28 s later, to stay after the era. It also passes with that word at its old time.
+
+On the last disks, 18 pairs of simulated power cuts gave exactly as many reads as on 0.6.0: at levels 3 and 4, with no word and with each, after slow disks, and beside hosts that coasted.
+`cluster up` took 3.2 to 4.3 s after a reboot on both. `slow_wall_clocks_after_a_restore` got its time after 35.3 to 35.7 s in 30 runs, six at a time on three busy cores.

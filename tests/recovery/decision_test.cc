@@ -91,6 +91,7 @@ Twist one_host_stored(Duration after_cut) {
     scene.stall.stored.by_one = scene.stall.clocks.stored.by_one = kCut + after_cut;
   };
 }
+void file_withdrawn(Scene& scene) { scene.stall.stored.withdrawn = true; }
 Twist host_read(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.stored.read = kCut + after_cut; };
 }
@@ -262,6 +263,13 @@ TEST(Decide, FollowsTheTable) {
      waits(1h + kBound - kWait - 80s)},
     {"it holds back the word", 1h, 5s, {one_host_stored(1h), no_host}, waits(25s)},
     {"and trust", 1h, 5s, {one_host_stored(2h), trust}, waits(1h + 25s)},
+    {"silence takes no file back", 1h, 5s, {one_host_stored(2h), file_withdrawn, no_host}, waits(1h + 25s)},
+    {"unless the wall clocks are vouched for", 1h, 5s, {one_host_stored(2h), file_withdrawn, trust},
+     begins_at(1h + 5s)},
+    {"the next file then counts", 1h, 5s, {hosts_stored(1h), one_host_stored(2h), file_withdrawn, trust},
+     waits(25s)},
+    {"a file that a second host bears out stays", 1h, 5s,
+     {hosts_stored(1h), one_host_stored(1h + 20s), file_withdrawn, trust}, waits(45s)},
     {"a cluster on one machine begins above it", 1h, 5s,
      {one_host_stored(1h), vouched(Word::hosts_gone_undated, 0s)}, begins_at(1h + kBound - 20s)},
     {"many fast clocks are waited for", 1h, 0s, {many_clocks_at(9h)}, waits(kWait + 8h + gain(1h))},
@@ -310,6 +318,17 @@ TEST(Decide, NamesTheWeakestWordThatHelps) {
   EXPECT_THAT(remedy(10s, {walls_in_1970}), AllOf(alone, HasSubstr("still waits")));
   EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.silent = {"s7", "s8"}; }}),
               HasSubstr("--no-host-survived --down s7,s8`"));
+}
+
+TEST(Decide, NamesTheHostWhoseFileAloneContradictsTheDate) {
+  const Twist from = [](Scene& scene) { scene.stall.stored.from = Address::v4(0x7f000009, 7); };
+  const auto named = AllOf(HasSubstr("host at 127.0.0.9:7 holds a time 3595 s ahead"),
+                           HasSubstr("--no-host-survived --trust-wall-clocks`"));
+  EXPECT_THAT(remedy(1h, {one_host_stored(2h), from}), named);
+  EXPECT_THAT(remedy(1h, {one_host_stored(2h), from, trust}), named);
+  EXPECT_THAT(remedy(1h, {one_host_stored(2h), from, disks_from_init, no_host}), named);
+  EXPECT_THAT(remedy(1h, {one_host_stored(1h), from}), Not(HasSubstr("data folder")));
+  EXPECT_THAT(remedy(1h, {hosts_stored(2h), from}), Not(HasSubstr("data folder")));
 }
 
 TEST(Decide, NamesOneCommandAndWhatItVouchesFor) {

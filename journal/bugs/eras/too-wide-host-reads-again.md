@@ -31,3 +31,5 @@ No rule was found. Each side has two runs that it can't tell apart.
 | Begin the new era where the servers' counters say, not at the stepped date. | If the step ended a freeze, hosts that ran on have read past that. |
 
 The steps only mislead the operator. To the servers this is `false-word-that-no-host-survived`, and the runbook already says that a host with a stopped agent has survived.
+
+Another model then tried to refute both rows, and could not. Its one new idea was to go on in the same era, with spans that cover both a step and a freeze. Those are an hour wide, so nobody reads.

@@ -11,8 +11,6 @@
 namespace sc {
 namespace {
 
-constexpr Duration kSilentAfter = 1min;
-
 bool is_a_date(Duration wall) { return wall != 0ns && WallEstimate::dated(wall); }
 
 }  // namespace
@@ -21,7 +19,8 @@ bool ClockSample::Reading::supersedes(const Reading& other) const {
   // The furthest clock speaks for the machines at one address. One that has fallen silent beside
   // another may be that one before a reboot.
   if (host.machine != other.host.machine)
-    return std::pair{age < kSilentAfter, wall} > std::pair{other.age < kSilentAfter, other.wall};
+    return std::pair{age < kHostSilentAfter, wall} >
+           std::pair{other.age < kHostSilentAfter, other.wall};
   // A copy of a reading stands still on the network, and in a pause.
   return std::tie(hearings, wall) > std::tie(other.hearings, other.wall);
 }
@@ -40,13 +39,13 @@ void ClockSample::keep(std::vector<Reading>& list, const Reading& reading, size_
 // reading around. Nothing renews that, so it gives way once it is as old as that of a silent host.
 void ClockSample::add_if_far(const Reading& reading) {
   keep(extremes_.clocks, reading, kManyHosts,
-       [](const Reading& one) { return std::pair{one.age >= kSilentAfter, -one.corrected()}; });
+       [](const Reading& one) { return std::pair{one.age >= kHostSilentAfter, -one.corrected()}; });
 }
 
-void ClockSample::add_host(const Reading& reading) {
+void ClockSample::add_host(const Reading& reading, const Address& from) {
   keep(hosts_, reading, kMostHosts, [](const Reading& one) { return one.host.address; });
   add_if_far(reading);
-  extremes_.frames.hear(reading.host, {reading.last.basis, reading.last.read});
+  extremes_.frames.hear(reading.host, {reading.last.basis, reading.last.read}, from, reading.age);
 }
 
 void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall,
@@ -59,7 +58,7 @@ void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall
         reading.hearings = std::max(reading.hearings, old.hearings + 1);
     }
   }
-  add_host(reading);
+  add_host(reading, from);
 }
 
 void ClockSample::hear_operator(Duration wall, Word word) {
@@ -90,10 +89,11 @@ void ClockSample::run_on(Duration elapsed) {
   const auto run = [&](Reading& reading) {
     if (!is_a_date(reading.wall) || !is_a_date(reading.wall + elapsed)) return;
     reading.wall += elapsed;
-    reading.age = std::min(reading.age + elapsed, kSilentAfter);
+    reading.age = std::min(reading.age + elapsed, kHostSilentAfter);
   };
   std::ranges::for_each(hosts_, run);
   std::ranges::for_each(extremes_.clocks, run);
+  extremes_.frames.run_on(elapsed);
   run(operators_);
 }
 

@@ -87,7 +87,7 @@ class ClockSample {
 
   // Leaves `list` with one reading of each host, and with the `most` that have the lowest `rank`.
   static void keep(std::vector<Reading>& list, const Reading& reading, size_t most, auto rank);
-  void add_host(const Reading& reading);
+  void add_host(const Reading& reading, const Address& from = {});
   void add_if_far(const Reading& reading);
 
   std::vector<Reading> hosts_;  // the lowest addresses, which is the same draw on every server

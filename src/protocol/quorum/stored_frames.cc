@@ -14,27 +14,41 @@ HostName HostName::of(const Address& from, uint64_t machine) {
           machine != 0 ? static_cast<uint32_t>(Random(machine)()) : 0};
 }
 
-void StoredFrames::hear(const HostName& host, const StoredTime& stored) {
+void StoredFrames::hear(const HostName& host, const StoredTime& stored, const Address& from,
+                        Duration age) {
   if (WallEstimate::dated(stored.read.time_since_epoch())) read_ = std::max(read_, stored.read);
   const ClusterTime horizon = stored.basis;
-  const File file{host, horizon};
+  const File file{.host = host, .horizon = horizon, .from = from, .age = age};
   if (horizon == ClusterTime{} || !file.valid()) return;
   const auto same = [&](const File& old) { return old.host.is_host(host); };
-  if (const auto known = std::ranges::find_if(files_, same);
-      known != files_.end() && known->horizon >= horizon)
-    return;
+  const auto known = std::ranges::find_if(files_, same);
+  if (known != files_.end() && known->horizon == horizon) {
+    known->age = std::min(known->age, age);
+    if (from != Address{}) known->from = from;
+  }
+  if (known != files_.end() && known->horizon >= horizon) return;
   std::erase_if(files_, same);
   files_.insert(std::ranges::upper_bound(files_, horizon, std::greater{}, &File::horizon), file);
   if (files_.size() > kKept) files_.pop_back();
 }
 
 void StoredFrames::merge(const StoredFrames& other) {
-  for (const File& file : other.files_) hear(file.host, {file.horizon, other.read_});
+  for (const File& file : other.files_)
+    hear(file.host, {file.horizon, other.read_}, file.from, file.age);
+}
+
+void StoredFrames::run_on(Duration elapsed) {
+  for (File& file : files_)
+    file.age = std::min(file.age + std::max(elapsed, 0ns), kHostSilentAfter);
 }
 
 NewestStored StoredFrames::newest() const {
-  const auto nth = [&](size_t n) { return n < files_.size() ? files_[n].horizon : ClusterTime{}; };
-  return {nth(0), nth(1), read_};
+  const auto nth = [&](size_t n) { return n < files_.size() ? files_[n] : File{}; };
+  return {.by_one = nth(0).horizon,
+          .by_two = nth(1).horizon,
+          .read = read_,
+          .from = nth(0).from,
+          .withdrawn = nth(0).age >= kHostSilentAfter};
 }
 
 }  // namespace sc

@@ -12,6 +12,9 @@
 
 namespace sc {
 
+// A host that nobody has heard for so long may have been mended or replaced.
+inline constexpr Duration kHostSilentAfter = 1min;
+
 // Tells hosts apart, by digests. One address or one machine is one host.
 struct HostName {
   uint32_t address = 0;
@@ -30,7 +33,12 @@ struct HostName {
 struct NewestStored {
   ClusterTime by_one;  // host
   ClusterTime by_two;
-  ClusterTime read;  // the latest that any host has stored
+  ClusterTime read;        // the latest that any host has stored
+  Address from;            // the host of `by_one`, unless only servers of 0.6.0 have heard it
+  bool withdrawn = false;  // that host has not shown this file for kHostSilentAfter
+
+  // No second host bears `by_one` out. The files of hosts that ran to the end are closer.
+  bool lone() const { return by_one > by_two + LastEra::kRenewal; }
 
   bool operator==(const NewestStored&) const = default;
 };
@@ -38,7 +46,10 @@ struct NewestStored {
 // The two hosts with the newest frames of one scope. Merging loses nothing, in a fleet of any size.
 class StoredFrames {
  public:
-  void hear(const HostName& host, const StoredTime& stored);
+  // `age` is the time since the host told this.
+  void hear(const HostName& host, const StoredTime& stored, const Address& from = {},
+            Duration age = {});
+  void run_on(Duration elapsed);
   void merge(const StoredFrames& other);
   NewestStored newest() const;
 
@@ -54,10 +65,14 @@ class StoredFrames {
   struct File {
     HostName host;
     ClusterTime horizon;
+    Address from;
+    Duration age{};
 
     bool operator==(const File&) const = default;
-    void fields(auto& visit) { visit(host, horizon); }
-    bool valid() const { return WallEstimate::dated(horizon.time_since_epoch()); }
+    void fields(auto& visit) { visit(host, horizon, from, age); }
+    bool valid() const {
+      return WallEstimate::dated(horizon.time_since_epoch()) && WallEstimate::dated(age);
+    }
   };
 
   std::vector<File> files_;  // the newest first

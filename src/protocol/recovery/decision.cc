@@ -55,6 +55,16 @@ ClusterTime missed_horizon(ClusterTime stored, ClusterTime steered) {
   return stored != ClusterTime{} && horizon > steered ? horizon : ClusterTime{};
 }
 
+// One host's file may be corrupt, and must not stop every era for good. But silence disproves
+// nothing. So the file stops counting only once its host no longer shows it, and an operator
+// vouches for the wall clocks that contradict it.
+NewestStored credited_files(const Stall& stall) {
+  NewestStored stored = stall.stored;
+  if (stored.lone() && stored.withdrawn && stall.word == Word::hosts_gone_walls_right)
+    stored.by_one = stored.by_two;
+  return stored;
+}
+
 // Where a new era stands, and what each way to it still lacks.
 class Outlook {
  public:
@@ -73,7 +83,7 @@ class Outlook {
     date_missed_era(stall.clocks);
     const ClusterTime steered = std::max(floor.saved_horizon, newest_);
     if (steered != ClusterTime{}) bound_ = beyond_reads(era_, steered);
-    cover_missed_frames(stall.stored, steered);
+    cover_missed_frames(credited_files(stall), steered);
     if (floor.horizon != ClusterTime{}) gain_ = gain_over(date_ - floor.horizon, era_);
     if (stall.other_date) doubt_ = std::max(*stall.other_date - carried_excess(era_) - date_, 0ns);
     heed(stall.clocks, std::max(stall.lead.value_or(floor.lead.value_or(0ns)), 0ns));
@@ -110,6 +120,15 @@ class Outlook {
   }
   // How far the servers' wall clocks are behind the others, if that is worth telling.
   Duration walls_behind() const { return behind_ > kBehindWorthTelling ? behind_ : 0ns; }
+
+  // The file that holds the era back, if it is one host's alone and contradicts the date.
+  std::optional<LoneFile> lone_file() const {
+    const NewestStored stored = credited_files(*stall_);
+    const Duration ahead = stored.by_one - date_;
+    if (!stored.lone() || beyond_stored_ <= bound_ || ahead <= hold_ + kBehindWorthTelling)
+      return std::nullopt;
+    return LoneFile{stored.from, ahead};
+  }
 
   // Whether the wall clocks can have measured the outage.
   bool can_trust_walls() const {
@@ -254,7 +273,8 @@ Step decide(const Frame& last, const Settings& settings, const Stall& stall) {
         .era_missed = era_was_missed(stall),
         .may_go_on = stall.drifted && stall.frames_lost && stall.word == Word::none,
         .given = stall.word,
-        .walls_behind = outlook.walls_behind()};
+        .walls_behind = outlook.walls_behind(),
+        .lone_file = outlook.lone_file()};
     const auto wait = wait_in(stall.cause, stall.waited, left, advice);
     return wait ? Step{*wait} : Listen{};
   }

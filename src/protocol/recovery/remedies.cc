@@ -12,20 +12,32 @@ bool ends_by_an_era(Outage::Cause cause) {
   return cause == unfounded || cause == time_lost || cause == few_hosts;
 }
 
+std::string down_flag(const std::vector<std::string>& silent) {
+  if (silent.size() > kMostNamesShown) return " --down NAMES";
+  return silent.empty() ? "" : fmt::format(" --down {}", fmt::join(silent, ","));
+}
+
+std::string lone_file_remedy(const LoneFile& file, const std::vector<std::string>& silent) {
+  return fmt::format(
+      "the data folder of {} holds a time {} s ahead of the servers' wall clocks, so set those "
+      "right if they are slow. If they are right, switch that host off, or delete its .reach file "
+      "and restart its agent. A minute later run `spanclock recover --no-host-survived "
+      "--trust-wall-clocks{}`, which vouches that every host and silent server has rebooted, and "
+      "that the servers' wall clocks ran true through the outage",
+      file.host != Address{} ? "the host at " + file.host.text() : "one host", file.ahead / 1s,
+      down_flag(silent));
+}
+
 std::string era_remedy(const EraAdvice& advice) {
-  const auto& [needed, silent, old_disks, era_missed, may_go_on, given, walls_behind] = advice;
+  const auto& [needed, silent, old_disks, era_missed, may_go_on, given, walls_behind, lone_file] =
+      advice;
   if (old_disks && era_missed) return std::string(kOldDisksMissedAnEra);
   const bool trusting = needed == Word::hosts_gone_walls_right;
   if (ends_old_spans(given) && (!trusting || given == needed)) {
     return "wait: the servers have your word, and no other would help. Set their wall clocks right "
            "if they are behind";
   }
-  std::string flags = trusting ? " --trust-wall-clocks" : "";
-  if (silent.size() > kMostNamesShown) {
-    flags += " --down NAMES";
-  } else if (!silent.empty()) {
-    flags += fmt::format(" --down {}", fmt::join(silent, ","));
-  }
+  const std::string flags = (trusting ? " --trust-wall-clocks" : "") + down_flag(silent);
   return fmt::format(
       "reconnect hosts or servers that kept running, or run `spanclock recover "
       "--no-host-survived{}`, which vouches that every host and silent server has rebooted, and "
@@ -51,7 +63,9 @@ std::optional<Wait> wait_in(Outage::Cause cause, Duration so_far, Duration left,
                               why, kDatedErasLevel),
                   std::move(remedy), so_far};
     }
-    if (advice.walls_behind > 0ns) {
+    if (advice.lone_file && cause != Outage::Cause::few_hosts && !advice.may_go_on) {
+      remedy = lone_file_remedy(*advice.lone_file, advice.silent);
+    } else if (advice.walls_behind > 0ns) {
       remedy += fmt::format(
           ". The servers' wall clocks are at least {} s behind the hosts' or the operator's, and "
           "the era "

@@ -7,11 +7,18 @@
 #include <string>
 #include <vector>
 
+#include "common/wire/address.h"
 #include "protocol/cluster/outage.h"
 #include "protocol/cluster/status.h"
 #include "protocol/quorum/word.h"
 
 namespace sc {
+
+// In one host's data folder, with a time that neither the date nor a second host has reached.
+struct LoneFile {
+  Address host;
+  Duration ahead{};  // of the date
+};
 
 // What the steerer knows of the ways to a new era.
 struct EraAdvice {
@@ -22,6 +29,7 @@ struct EraAdvice {
   bool may_go_on = false;                      // in the same era, on the word that nobody steered
   Word given = Word::none;
   Duration walls_behind{};  // the servers', behind other clocks
+  std::optional<LoneFile> lone_file;
 };
 
 // Nothing where the quorum has the better account.

@@ -28,6 +28,7 @@ Scopes::Scopes(ServerId self, ByteView found, uint64_t seed)
 // A term carries its voters' wall clocks forward on a timeline that counts a pause short, and their
 // answers may have waited through all of it. So a new term asks them again.
 void Scopes::advance(LocalTime now, Duration wall, const Absence& absence) {
+  for (auto& [key, seat] : seats_) seat.stored.run_on(now - now_);
   now_ = now;
   wall_ = ClusterTime{std::clamp(wall, 0ns, kLargestDuration / 3 * 2)};
   if (!absence.maybe_paused()) return;
@@ -143,8 +144,9 @@ void Scopes::hear_stored_frames(const Handback& handback) {
   for (const Scope scope : {Scope::region, Scope::site}) {
     if (!roster_ || handback.stored[scope] == StoredTime{}) continue;
     const auto seat = seats_.find({scope, roster_->settings.scopes_of(handback.site)[scope]});
-    if (seat != seats_.end())
-      seat->second.stored.hear(HostName::of(handback.from, handback.clock), handback.stored[scope]);
+    if (seat == seats_.end()) continue;
+    seat->second.stored.hear(HostName::of(handback.from, handback.clock), handback.stored[scope],
+                             handback.from);
   }
 }
 
