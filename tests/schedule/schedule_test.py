@@ -119,6 +119,13 @@ class LatenessTest(unittest.TestCase):
                                   capture_output=True, text=True)
             self.assertEqual((done.returncode, done.stdout.splitlines()[-1]), (status, "wide"))
 
+    def test_a_case_is_late_if_it_needs_a_status_that_no_server_gave(self) -> None:
+        for error, status in (("no server answers. They may be down", LATE), ("a bad file", 1)):
+            script = f"from verdicts import Status; Status(error={error!r})['era']"
+            done = subprocess.run([sys.executable, "-Bc", script], cwd=ROOT / "tests/cases/kit",
+                                  capture_output=True)
+            self.assertEqual(done.returncode, status)
+
     def test_the_watch_sees_a_stall(self) -> None:
         os.environ.pop(SHARED_LOG, None)
         watch, began = StallWatch(), raw()

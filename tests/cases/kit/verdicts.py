@@ -5,7 +5,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 from subprocess import Popen
-from typing import NoReturn
+from typing import Any, NoReturn
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "support"))
 from check import LATE  # noqa: E402
@@ -36,3 +36,13 @@ def verdict(broken: object, figure: object, late: object = False) -> NoReturn:
         broken = True
     print(figure)
     sys.exit(1 if broken else LATE if late else 0)
+
+
+class Status(dict[str, Any]):
+    """What `spanclock status --json` printed. If no server answered within the command's timeout,
+    then a case that goes on to use the answer has met lateness, and not a wrong answer."""
+
+    def __missing__(self, key: str) -> NoReturn:
+        if self.get("error", "").startswith("no server answers"):
+            verdict(False, f"`status` gave no {key}: {self['error']}", late=True)
+        raise KeyError(key)
