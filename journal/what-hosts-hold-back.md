@@ -76,6 +76,7 @@ The same model played each lengthened scenario at its old length. All failed onl
 - `seed-41001665` gives its last word 28 s later, to stay after the era. It also passes with that word at its old time.
 
 The hosts' files also masked two planted bugs, `far-wall-clock-outvoted-by-a-part` and `trusted-era-ignores-hosts-frames`. Each now has a scenario in which no file helps, and the old scenarios stay.
+A third, `era-without-a-silent-voter`, already hid what hosts tell, and now hides their files too.
 
 On the last disks, 18 pairs of simulated power cuts gave exactly as many reads as on 0.6.0: at levels 3 and 4, with no word and with each, after slow disks, and beside hosts that coasted.
 `cluster up` took 3.2 to 4.3 s after a reboot on both. `slow_wall_clocks_after_a_restore` got its time after 35.3 to 35.7 s in 30 runs, six at a time on three busy cores.
