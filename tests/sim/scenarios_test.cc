@@ -161,8 +161,6 @@ const std::map<std::pair<uint32_t, uint64_t>, std::string_view> kOpenSeeds{
     {{kOwnScopesLevel, 7}, "reads refused with steered servers in reach"},
     // A new cluster's first reads.
     {{kOwnScopesLevel, 23}, "reads too wide with no fault in force"},
-    // Another site's long cut.
-    {{kOwnScopesLevel, 57}, "reads too wide with steered servers in reach"},
 };
 
 TEST_P(Seeds, FailOnlyByOpenBugs) {
