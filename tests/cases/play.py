@@ -21,8 +21,13 @@ RUNNERS = {
 }
 OUTCOMES = {0: "right", 1: "wrong", 2: "no scene", LATE: "late or wide"}
 TIMEOUT_S = 400
-# These play four hours as fast as the machine can, which has taken from 3 to over 7 minutes.
-LONG_CASES = {"slew_keeps_pulses_numbered", "wide_reference_numbers_its_own_pulses"}
+# Two play four hours as fast as the machine can, and one compiles the library. Each has passed
+# TIMEOUT_S on a busy machine.
+LONG_CASES = {
+    "pip_from_a_checkout_keeps_the_old_library",
+    "slew_keeps_pulses_numbered",
+    "wide_reference_numbers_its_own_pulses",
+}
 # These saturate cores on purpose, so they would starve other cases, and be starved by them.
 # Whether the flood is strong enough to set their scene depends on the machine.
 FLOODS = {"flood_onset", "flood_past_five_ms"}
