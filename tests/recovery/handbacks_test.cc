@@ -619,6 +619,20 @@ TEST_F(HandingBackScopes, TheyDoIfTheyAreMostOfAll) {
   }
 }
 
+// The host jumped 20 ms and was challenged. It reads rightly again, but votes with its old spans.
+TEST_F(HandingBack, AnOperatorsWordIsOfWhatAChallengedHostReads) {
+  backing.hosts_vouched = true;
+  Handback handback = from_host(++last_ip, 20ms);
+  handback.site = kSite;
+  handback.times[Scope::site] = handback.times.cluster();
+  handback.times[Scope::site].id = kSite;
+  handback.present = {Span{kTrue - 1ms, kTrue + 30ms}, kTrue - 1s};
+  add(handback);
+  const auto estimates = take().value().estimates;
+  for (const Scope scope : {Scope::cluster, Scope::site})
+    EXPECT_LE(estimates[scope].value().span.earliest, kTrue + 1s);
+}
+
 // Seven hosts of the site agree, and the others are off by an error that far hosts can't show.
 class HandingBackDissent : public HandingBack {
  protected:

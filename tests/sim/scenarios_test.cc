@@ -118,6 +118,31 @@ INSTANTIATE_TEST_SUITE_P(
                     NearFreeze{
                         .near = 99, .frozen = 85, .servers = 8, .far_servers = 8, .level = 4}));
 
+// Three of four near hosts gain 3 ms. The sound one is challenged by the first server to count, and
+// must still dissent at those that count later: at ones that are no anchors, or were down longer.
+TEST(Scenarios, AChallengeDoesNotSilenceTheOneSoundHost) {
+  for (const char* servers :
+       {R"({ at_s = 2, do = "kill", target = "all-servers", reboot = true, for_s = 1.187 })",
+        R"({ at_s = 2, do = "kill", target = "nodes:s1,s2", reboot = true, for_s = 0.5 },
+           { at_s = 2, do = "kill", target = "nodes:s3,s4,s5", reboot = true, for_s = 3 })"}) {
+    auto scenario = parse_scenario(fmt::format(R"(
+duration_s = 12
+settings = {{ feature_level = 4 }}
+site = [{{ name = "a", servers = 5, hosts = 4 }}, {{ name = "b", servers = 0, hosts = 6 }}]
+link = [{{ between = ["a", "b"], delay_ms = 20 }}]
+load = {{ stamps_per_s = 200, scopes = true }}
+fault = [{}, {{ at_s = 2.3, do = "jump", target = "nodes:h1,h2,h3", clock = "all", by_ms = 3 }}])",
+                                               servers),
+                                   "lone-dissenter.toml");
+    ASSERT_TRUE(scenario) << scenario.error();
+    for (scenario->seed = 1; scenario->seed <= 6; ++scenario->seed) {
+      EXPECT_THAT(simulate(*scenario).failures,
+                  testing::Each(testing::AnyOf(StartsWith("growth_violations"),
+                                               StartsWith("a sound host reported"))));
+    }
+  }
+}
+
 // The leeway passes these whether or not the servers wait, so this says that they must.
 TEST(Scenarios, ServersWaitWhereTooFewHostsHaveTheTime) {
   for (const char* name :

@@ -22,7 +22,7 @@ struct KeptSpan {
   // Servers that rebooted regain their width at once from its old basis.
   std::optional<Estimate> before_outage;
   // A challenge doesn't show that a span is wrong, so this stays the host's vote, until news
-  // contradicts it or is as narrow, or a server has lost the time.
+  // contradicts it or is as narrow, or the challenger has lost the time.
   std::optional<Estimate> before_challenge;
   std::array<LocalTime, 2> bettered{};  // when each edge last was
   Estimate matched;                     // the last news that came close to both edges
