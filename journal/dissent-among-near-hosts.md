@@ -37,7 +37,7 @@ Challenging only the minority would be right for those, and spare the sound majo
 So the server challenges every host of its site whose span misses either side. The test is on the span, since it knows only a sample of the hosts by name.
 
 A server whose own counter runs wild sees shifted hosts too. In one seed it was one of a site's two servers, its challenge took the hosts' spans, and nothing was left to show which server lied, so reads were refused.
-A host now ignores a challenger whose span contradicts its own. A liar whose span still overlaps can make sound hosts widen and report a window; asking for two challengers would end that, and was not built.
+A host now ignores a challenger whose span contradicts its own. A liar whose span still overlaps could make sound hosts widen and report a window, until [they also ignored it while others test them](bugs/windows/one-liar-challenges-sound-hosts.md).
 
 | five of seven hosts lose 5 ms | 0.6.0 | now |
 | --- | --- | --- |
@@ -60,3 +60,11 @@ Covering the first leaves every site as wide as its far hosts after every reboot
 `three_wrong_hosts_of_twelve_stay_wrong` requires a narrow site in the second run, so the majority wins. The same holds if one site's servers come back well after the others'.
 
 In the first and the last, most of the hosts that could show the error are wrong alike, which the assumptions already name.
+
+### A second model tried to refute these
+
+- **No sound near host** stands: the servers get the same packets in both runs.
+- **The shift within drift** stands as a price. The third row of the first table is safe in both runs.
+- **Another site's servers kept the time** stands as a price. But **one site's servers coming back late** can be decided. The earlier servers know that their time came from a vote, and could say so in their replies to peers.
+  That needs a new field, and was not built. It made [4 of 300 simulated reboots](bugs/handbacks/challenge-silences-the-dissenter.md) wrong, all within the assumption that 0.6.0 had.
+- **Three hosts that jump as the servers' wall clocks step** can be covered only by challenging all hosts after every true freeze, and leaving them as wide as the step. With the widths that the cases of freezes require, it stands.

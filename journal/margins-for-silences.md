@@ -49,3 +49,11 @@ so a rollback leaves no stale margins. Times from before the first margin are pr
 A full list raises the step that loses least, by margin times length over age. The newest step is spared: it is always short, so it would be swallowed by the silence before it, and so would the next.
 
 Tests: `jump_while_cut_off_no_window`, `Margins.*` of the agent and of the ledger, and `MarginList.*`.
+
+## A second model tried to break it
+
+It ran the daemon's two books inside the simulator, at levels 3 and 4, with one jump of 0.25 to 8 ms beside cuts, pauses, restarts, reboots of the servers, steps and changes of counter.
+In 285 of 500 runs some reads were out of order, and none stayed so once windows and margins were applied. With the windows alone, 3 of the first 20 runs did.
+
+It found no rule for the read during a silence, or for a jump forward and back between two syncs: each has a sound twin with the same packets and the same counter readings.
+One limit came from reading. A scope with no answers of its own takes the largest of the jumps that other scopes allow, and not their sum, so there a margin covers only one jump.

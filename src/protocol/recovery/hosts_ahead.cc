@@ -1,6 +1,7 @@
 #include "protocol/recovery/hosts_ahead.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/time/wall_steps.h"
 #include "protocol/cluster/silence.h"
@@ -55,6 +56,12 @@ void HostsAhead::on_pause(Duration length, LocalTime now) {
 
 PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
   PerScope<Challenge> all;
+  // Hosts that could win a vote in any scope show a freeze, as a peer does.
+  const auto enough_ahead = [](const auto& hosts) {
+    const auto is_ahead = [](const auto& host) { return host.second.ahead; };
+    return std::cmp_greater_equal(std::ranges::count_if(hosts, is_ahead), kEnoughHosts);
+  };
+  const bool frozen = peer_ahead_ || std::ranges::any_of(hosts_.all, enough_ahead);
   for (const Scope scope : kScopes) {
     if (now < most_heard_ || hosts_[scope].empty()) continue;
     Challenge challenge{uncovered_[scope]};
@@ -67,7 +74,7 @@ PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
     const size_t ahead = challenge.hosts.size();
     // Other servers may have heard more hosts, whose vote would end the search.
     const bool alone =
-        !peer_ahead_ && now - kLongestRetry - kPoll >= std::max(all_heard_, all_ahead_heard_);
+        !frozen && now - kLongestRetry - kPoll >= std::max(all_heard_, all_ahead_heard_);
     const size_t of_few = alone ? 0 : 1;
     const size_t of_all = ahead < kEnoughHosts ? of_few : ahead;
     const size_t needed = now >= all_heard_ ? of_all : 2 * ahead;
