@@ -35,9 +35,10 @@ Cases that count refusals stay unmarked, as do the lab's own verdicts, the demo 
 
 These are left:
 
-- **A stall need not explain the lateness.** Any 10 ms on any core, at any time in the check, earns a second try. So on a busy machine a bug of width that shows in one run of ten is caught in about one of a hundred. A bug that always shows is still caught.
+- **A stall need not explain the lateness.** Any 10 ms on any core, at any time in the check, earns a second try. In one run on an overloaded machine, all of the first 859 cases had such a stall. So on a busy machine a bug of width that shows in one run of ten is caught in about one of a hundred. A bug that always shows is still caught.
 - **A second try that sets no scene passes,** if the case is a flood or is open `sometimes`. Its first try may have been late.
 - **A crash or a hang can still look like a scene that was not set,** which earns a second try. That was so in 0.6.0.
+- **A `status` that no server answers counts as late** in any case that then uses the answer (1c80dc2e). Crashes and disorder are still looked for. But servers that hang now and then get a second try, and so does a case that asks `status` after it has seen some other wrong answer, and before its verdict.
 
 ## The simulator
 
