@@ -25,6 +25,7 @@ from schedule import Schedule  # noqa: E402
 from source_copy import copy_tree  # noqa: E402
 
 SEEDS = 300
+TRIES_IN_REAL_TIME = 20  # a test may need a race between threads to show a bug
 TIMEOUT_S = 600
 TIMED_OUT = 124  # timeout's exit status
 
@@ -100,10 +101,10 @@ def build(folder: Path, edited: dict[Path, str], bugs: list[Bug]) -> None:
                    check=True)
 
 
-def variants(command: str) -> list[str]:
+def variants(command: str, tries: int) -> list[str]:
     """Any change to the product changes what a seed plays, so no scenario relies on one seed."""
     seeds = range(1, SEEDS + 1) if command.startswith("spanclock-lab sim ") else ()
-    return [command, *(f"{command} --seed {seed}" for seed in seeds)]
+    return [*[command] * tries, *(f"{command} --seed {seed}" for seed in seeds)]
 
 
 def run(folder: Path, bug: str, command: str) -> "subprocess.CompletedProcess[str]":
@@ -118,9 +119,9 @@ def run(folder: Path, bug: str, command: str) -> "subprocess.CompletedProcess[st
     return done
 
 
-def trial(folder: Path, command: str, bugs: list[str]) -> int:
+def trial(folder: Path, command: str, bugs: list[str], tries: int) -> int:
     """An exit status. Each variant that is tried must pass with no bug, and one fail with each."""
-    for variant in variants(command):
+    for variant in variants(command, tries):
         if (clean := run(folder, "", variant)).returncode != 0:
             print(f"fails without any bug: {variant}\n{clean.stdout[-2000:]}")
             return LATE if clean.returncode == LATE else 1
@@ -153,7 +154,8 @@ def checks(folder: Path, bugs: list[Bug]) -> list[Check]:
         like = Check("", []) if simulated else tests[command.split()[0]]
         found.append(Check(
             f"planted/{first.part}/{first.name}/{first.caught_by.index(command) + 1}",
-            [sys.executable, __file__, "try", *names, f"--folder={folder}", f"--command={command}"],
+            [sys.executable, __file__, "try", *names, f"--folder={folder}", f"--command={command}",
+             f"--tries={TRIES_IN_REAL_TIME if like.realtime else 1}"],
             cores=like.cores, realtime=like.realtime, expected_s=60 * simulated, timeout_s=1800))
     return found
 
@@ -172,10 +174,11 @@ def main() -> int:
     parser.add_argument("bugs", nargs="*", help="bugs or parts to build for and catch, or else all")
     parser.add_argument("--folder", type=Path, default=ROOT / "build-ci/planted")
     parser.add_argument("--command", help="the one to try")
+    parser.add_argument("--tries", type=int, default=1, help="how often, at most")
     args = parser.parse_args()
     folder = args.folder.resolve()
     if args.step == "try":
-        return trial(folder, args.command, args.bugs)
+        return trial(folder, args.command, args.bugs, args.tries)
 
     bugs = listed_bugs()
     if unknown := set(args.bugs) - {name for bug in bugs for name in (bug.name, bug.part)}:
