@@ -7,6 +7,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/support"))
 import costs  # noqa: E402
+import plan  # noqa: E402
 import report  # noqa: E402
 from check import ROOT  # noqa: E402
 from ctests import tests_in  # noqa: E402
@@ -24,6 +25,7 @@ def main() -> None:
     if not (results := report.read(options.times)):
         parser.error(f"{options.times} has no results")
     pure = {test.name: test for test in tests_in(ROOT / "build") if not test.realtime}
+    builds = {check.name for check in plan.setup()}  # their order is fixed
     table = dict(costs.table()) if options.add else {}
     for result in results:
         stage, _, test = result.name.partition("/")
@@ -35,7 +37,7 @@ def main() -> None:
             name, cost = f"test/{test}", costs.Cost(cpu_s, cpu_s)
             wanted = cpu_s > 0.5 or "sim" in pure[test].labels
         else:
-            wanted = cost.wall_s >= LEAST_S or stage == "cases"
+            wanted = stage == "cases" or (cost.wall_s >= LEAST_S and name not in builds)
         table.pop(name, None)
         if result.failed and name in costs.table():  # it may have ended early
             table[name] = costs.table()[name]

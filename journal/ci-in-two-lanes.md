@@ -7,6 +7,33 @@ some check in most runs, so mending them one by one could not end the refusals.
 **Decision.** Long simulations run under UBSan, and a sample of them under ASan. Pure work runs at idle priority beside the real-time checks. The runner measures stalls, and plays a check again
 only if it was merely late while the machine stalled. [The manual](../docs/internals/ci.md) has the rules.
 
+## What each step gains
+
+No whole run has been made on a quiet machine yet, so the aim of 25 minutes is not shown. One cold run shared the 32 cores with other work, at a load of 50 to 170, had from a third to a half of them, and was stopped
+before the linters and most pure tests. All CPU seconds here come from that busy machine, where the release build takes 4,670 against the 2,830 that we once measured.
+
+| step | CPU s before | after | from |
+| --- | --- | --- | --- |
+| The 686 long simulations under UBSan, and a tenth under ASan | 30,500 | 5,100 and 3,600, and 1,870 for the build | their 3,390 s in the release build, times the study's 9 and 1.5 |
+| No long simulations in the release build | 3,390 | 0 | measured |
+| The analyzer only on changed files | 9,500 | 4,200 if none has changed | a sample: 17.6 s a file with it, 5.4 without, and 7.5 for a test |
+| Precompiled headers in five builds | about 17,000 | 12,300 | the builds are measured, and the gain is from the samples below |
+| Two lanes | the rounds ran in turn | no CPU, but the real-time checks no longer add their time | the cases and the release tests took 880 s, beside the builds |
+| The audit and the floods not alone | about 6 minutes of an idle machine | none, unless one is played again | 104 s for each audit, and 90 s for one flood |
+
+| what remains | CPU s |
+| --- | --- |
+| builds: release, ASan, two old releases, planted, UBSan, TSan, fuzzers | 4,670, 4,720, 3,660, 2,430, 1,870, 1,850, 1,470 |
+| cases; real-time tests in three builds; `install`; other stages | 4,830; 2,800; 2,010; 690 |
+| models, of which the longest takes 118 | about 650 |
+| linters | 4,200 to 9,500, from the sample |
+| pure tests and planted bugs | about 14,000, worked out |
+
+That is 50,000 to 55,000, or 26 to 29 minutes of 32 such cores when cold. A warm ccache takes off the release builds, which are 4 minutes. The builds are now the largest part, so look there next.
+`install` compiles the library several times, and 0.4.0 is built with its lab, which no check uses.
+
+Only `install` and the two cases that play four hours took over 10 minutes in that run, and all three start first.
+
 ## Where the line for `long` is
 
 CPU seconds of the 2,498 pure tests in the release build, on a busy machine, with each swarm seed as a test of its own:
@@ -58,6 +85,11 @@ The runner doesn't know which moments a check was judging, so it asks only for a
 The second try is the real guard: it has the machine to itself, and must pass. Ten cases still ask about stalls in the exact period that they judge, and now read the runner's log.
 
 The old watch used a thread for each core, and Python's threads wait for each other. It now uses processes. It also times an fsync, since builds now write gigabytes beside the cases.
+
+The whole run found three flaws of ours. Two cases crashed on a `status` that no server had answered in time, which the kit now counts as lateness. The test for one planted bug needs a race, and caught it in 15 runs of 20,
+so real-time tests now get 20 tries. And clang-tidy obeys `-Werror` only without its analyzer, so files that skipped the analyzer failed on a warning in libstdc++.
+
+Every case in that run met a stall of 10 ms. So on so busy a machine the threshold filters nothing. We have not measured how often it does on a quiet one.
 
 ## The builds
 
