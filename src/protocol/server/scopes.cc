@@ -156,7 +156,7 @@ void Scopes::leave_history() {
   followed_.reset();
 }
 
-void Scopes::follow(const ClusterView& cluster) {
+void Scopes::follow(const ClusterNews& cluster) {
   if (cluster.table == nullptr) return;
   const std::tuple state{cluster.table->written, cluster.latest, cluster.steers};
   if (std::exchange(followed_, state) == state) return;
@@ -186,7 +186,7 @@ void Scopes::follow(const ClusterView& cluster) {
   }
 }
 
-void Scopes::contend(ScopeKey key, Seat& seat, const ClusterView& cluster) {
+void Scopes::contend(ScopeKey key, Seat& seat, const ClusterNews& cluster) {
   const Electorate& electorate = seat.voter.record().electorate;
   const std::vector<ServerId>& servers = electorate.voters.servers;
   const auto rank = static_cast<uint32_t>(std::ranges::find(servers, self_) - servers.begin());
@@ -216,7 +216,7 @@ void Scopes::contend(ScopeKey key, Seat& seat, const ClusterView& cluster) {
       now_);
 }
 
-std::vector<ScopeReport> Scopes::step(const ClusterView& cluster, Mail& out) {
+std::vector<ScopeReport> Scopes::step(const ClusterNews& cluster, Mail& out) {
   std::vector<ScopeReport> reports;
   if (!cluster.roster) return reports;
   if (roster_ != cluster.roster) roster_ = cluster.roster;

@@ -49,7 +49,7 @@ class Scopes {
   // The register that the generations came from was a stray's.
   void leave_history();
   // After each event. Returns what the cluster's steerer should hear.
-  std::vector<ScopeReport> step(const ClusterView& cluster, Mail& out);
+  std::vector<ScopeReport> step(const ClusterNews& cluster, Mail& out);
   LocalTime next_timer() const;
 
   struct Records {
@@ -100,8 +100,8 @@ class Scopes {
   bool steered(const Seat& seat) const;
   Duration silence(const Holder& holder) const;
   Duration patience(const Holder& holder) const;
-  void follow(const ClusterView& cluster);
-  void contend(ScopeKey key, Seat& seat, const ClusterView& cluster);
+  void follow(const ClusterNews& cluster);
+  void contend(ScopeKey key, Seat& seat, const ClusterNews& cluster);
 
   ServerId self_;
   Random random_;
