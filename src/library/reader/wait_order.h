@@ -11,24 +11,24 @@
 
 namespace sc {
 
-struct Wait {
+struct QueuedWait {
   ClusterTime time;
   uint64_t number = 0;  // of its push
   uint64_t tag = 0;
 
-  bool operator<(const Wait& other) const {
+  bool operator<(const QueuedWait& other) const {
     return time < other.time || (time == other.time && number < other.number);
   }
 };
 
-inline constexpr auto kHigher = [](const Wait& a, const Wait& b) { return b < a; };
+inline constexpr auto kHigher = [](const QueuedWait& a, const QueuedWait& b) { return b < a; };
 
 class WaitOrder {
  public:
   size_t size() const { return rising_.size() + heap_.size(); }
   bool empty() const { return rising_.empty() && heap_.empty(); }
 
-  void insert(const Wait& wait) {
+  void insert(const QueuedWait& wait) {
     // One distant time, such as a lease's end, must not send all that follow it to the heap.
     if (!rising_.empty() && wait < rising_.back() &&
         (rising_.size() == 1 || rising_.end()[-2] < wait)) {
@@ -43,7 +43,7 @@ class WaitOrder {
   }
 
   // These two need one that isn't empty.
-  const Wait& lowest() const { return lowest_is_rising() ? rising_.front() : heap_.front(); }
+  const QueuedWait& lowest() const { return lowest_is_rising() ? rising_.front() : heap_.front(); }
   void drop_lowest() {
     if (lowest_is_rising()) {
       rising_.pop_front();
@@ -65,13 +65,13 @@ class WaitOrder {
   bool lowest_is_rising() const {
     return heap_.empty() || (!rising_.empty() && rising_.front() < heap_.front());
   }
-  void add_to_heap(const Wait& wait) {
+  void add_to_heap(const QueuedWait& wait) {
     heap_.push_back(wait);
     std::ranges::push_heap(heap_, kHigher);
   }
 
-  std::deque<Wait> rising_;
-  std::vector<Wait> heap_;
+  std::deque<QueuedWait> rising_;
+  std::vector<QueuedWait> heap_;
 };
 
 }  // namespace sc

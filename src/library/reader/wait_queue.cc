@@ -86,7 +86,7 @@ int WaitQueue::cancel(uint64_t tag) {
 
 void WaitQueue::drop_cancelled() {
   if (cancels_ == 0) return;
-  ended_ += order_.drop_if([this](const Wait& wait) { return is_cancelled(wait); });
+  ended_ += order_.drop_if([this](const QueuedWait& wait) { return is_cancelled(wait); });
   cancelled_ = decltype(cancelled_)();
   cancels_ = 0;
 }
@@ -133,9 +133,9 @@ void WaitQueue::collect() {
 
 // One thread's times mostly rise, so a batch seldom needs sorting.
 void WaitQueue::merge_batches() {
-  std::array<std::vector<Wait>*, kLanes> left{};
+  std::array<std::vector<QueuedWait>*, kLanes> left{};
   size_t count = 0;
-  for (std::vector<Wait>& batch : batches_) {
+  for (std::vector<QueuedWait>& batch : batches_) {
     if (batch.empty()) continue;
     std::ranges::reverse(batch);
     if (!std::ranges::is_sorted(batch, kHigher)) std::ranges::sort(batch, kHigher);
@@ -143,7 +143,7 @@ void WaitQueue::merge_batches() {
   }
   while (count > 0) {
     auto* const lowest =
-        std::ranges::min_element(left.data(), left.data() + count, std::less<Wait>{},
+        std::ranges::min_element(left.data(), left.data() + count, std::less<QueuedWait>{},
                                  [](auto* batch) -> auto& { return batch->back(); });
     order_.insert((*lowest)->back());
     (*lowest)->pop_back();
@@ -164,7 +164,7 @@ int WaitQueue::release(std::span<uint64_t> tags, size_t& count) {
   }
   const size_t before = order_.size();
   for (; count < tags.size() && !order_.empty(); order_.drop_lowest()) {
-    const Wait& lowest = order_.lowest();
+    const QueuedWait& lowest = order_.lowest();
     if (lowest.time >= span.earliest || lowest.number >= too_new) break;
     if (!is_cancelled(lowest)) tags[count++] = lowest.tag;
   }
@@ -172,7 +172,7 @@ int WaitQueue::release(std::span<uint64_t> tags, size_t& count) {
   return SPANCLOCK_OK;
 }
 
-bool WaitQueue::is_cancelled(const Wait& wait) const {
+bool WaitQueue::is_cancelled(const QueuedWait& wait) const {
   const auto found = cancelled_.find(wait.tag);
   return found != cancelled_.end() && wait.number < found->second;
 }

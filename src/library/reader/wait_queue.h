@@ -42,7 +42,7 @@ class WaitQueue {
 
   struct alignas(kApart) Lane {
     std::mutex mutex;
-    std::vector<Wait> waits;
+    std::vector<QueuedWait> waits;
   };
 
   bool make_room_for(uint64_t number);
@@ -52,7 +52,7 @@ class WaitQueue {
   void collect();
   void merge_batches();
   int release(std::span<uint64_t> tags, size_t& count);
-  bool is_cancelled(const Wait& wait) const;
+  bool is_cancelled(const QueuedWait& wait) const;
   // The timer fires `spin` early. They return false, and leave it alone, if less than that remains.
   bool set_alarm(Duration spin);
   bool set_timer_for(ClusterTime time, Duration spin);
@@ -71,7 +71,7 @@ class WaitQueue {
   std::atomic<ClusterTime> alarm_for_ = ClusterTime::max();
 
   alignas(kApart) std::mutex mutex_;
-  std::array<std::vector<Wait>, kLanes> batches_;  // on their way from the lanes to `order_`
+  std::array<std::vector<QueuedWait>, kLanes> batches_;  // on their way from the lanes to `order_`
   WaitOrder order_;
   // A tag's pushes below that number are cancelled.
   std::unordered_map<uint64_t, uint64_t> cancelled_;
