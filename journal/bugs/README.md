@@ -28,6 +28,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`recover` called the newest backup an old copy](eras/newest-backup-is-called-an-old-copy.md)
 - [The last disks written gave way, and their horizon with them](eras/newest-disks-give-up-their-horizon.md)
 - [A server forgot a time that it had just regained](eras/note-keeps-lapsed-span.md)
+- [One host's corrupt file stopped every era](eras/one-corrupt-file-stops-every-era.md)
 - [A host that went off early voided a missed lead of over an hour](eras/one-host-bears-out-a-long-missed-lead.md)
 - [One new host cancelled the word of three old ones](eras/one-new-host-voids-three-witnesses.md)
 - [One restored disk lost the lead](eras/one-restored-disk-loses-lead.md)
@@ -43,7 +44,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A remote read returned the time of an era that had ended](eras/remote-read-of-ended-era.md)
 - [A restore that no host could expose gave wrong spans](eras/restore-beside-cut-off-hosts.md)
 - [Restored disks passed for current ones, beside servers that knew better](eras/restored-disks-pass-for-current.md)
-- [The sample of clocks can miss what most hosts show](eras/sample-of-clocks-misses-most-hosts.md)
+- [The sample of clocks missed what most hosts show](eras/sample-of-clocks-misses-most-hosts.md)
 - [A second restore ignored the hosts' frames](eras/second-restore-ignores-the-hosts-frames.md)
 - [A second start from old disks lowers the epoch](eras/second-start-from-old-disks-lowers-the-epoch.md)
 - [Starting the servers before the agents left all hosts wide](eras/servers-before-agents-stay-wide.md)
@@ -55,12 +56,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A host that counted as rebooted read again](eras/too-wide-host-reads-again.md)
 - [`--trust-wall-clocks` was taken on the files from `init`](eras/trust-wall-clocks-on-init-disks.md)
 - [`recover --trust-hosts` held back a new era](eras/trusting-the-hosts-holds-back-an-era.md)
+- [A word skipped the hosts' files](eras/word-beside-a-slow-clock.md)
 
 ## feeds
 
 - [Any local user could keep the agent from starting](feeds/clockbound-lock.md)
 - [A local user could hide a server from the agent beside it](feeds/local-user-hides-server-from-ntp.md)
 - [Any local user could silence the agent's NTP](feeds/ntp-local-user.md)
+- [A reload ended the segments' watcher](feeds/reload-ends-the-watcher.md)
 - [ClockBound's clients saw "unknown" on a healthy host](feeds/segment-unknown-while-healthy.md)
 - [ClockBound's segments miss a step](feeds/segments-miss-a-step.md)
 - [Segments said "unknown" beside a far system clock, and nothing said why](feeds/segments-unknown-beside-wrong-wall-clock.md)
@@ -77,6 +80,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A floor that had been disproved was used again](floors/disproved-floor-is-used-again.md)
 - [At a large site, a plain freeze could cost the floor](floors/freeze-costs-the-floor-at-a-large-site.md)
 - [A host ignored a corrected floor](floors/host-ignores-corrected-floor.md)
+- [Hosts used a floor that the servers had disproved](floors/hosts-use-a-floor-that-servers-disproved.md)
 - [Jitter restores a disproved floor](floors/jitter-restores-disproved-floor.md)
 - [With a long poll, quick replies still restored a floor](floors/long-poll-restores-disproved-floor.md)
 - [One fast server cost the cluster its floor](floors/one-fast-server-costs-cluster-its-floor.md)
@@ -92,6 +96,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## handbacks
 
+- [A challenge silenced the one sound host](handbacks/challenge-silences-the-dissenter.md)
 - [A few hosts with more keys set the time](handbacks/few-hosts-with-more-keys-set-the-time.md)
 - [Four wrong hosts of fourteen set a site's time](handbacks/few-near-hosts-set-the-site-scope.md)
 - [The first fifteen hosts decided a handback](handbacks/first-fifteen-hosts-decide.md)
@@ -114,11 +119,15 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Two wrong hosts outvoted eight sound ones](handbacks/two-near-hosts-outvote-eight.md)
 - [Two wrong hosts of three set the servers' time](handbacks/two-wild-hosts-set-stepped-servers.md)
 - [Hosts that could not read crowded out the vote](handbacks/unreadable-hosts-crowd-out-the-vote.md)
+- [A vote passed the server's own edges off as old ones](handbacks/vote-passes-own-edges-off-as-old.md)
 - [A wild host stays wrong beside servers that covered a step](handbacks/wild-host-beside-stepped-servers.md)
+- [`--trust-hosts` took a challenged host's old span](handbacks/word-takes-a-challenged-hosts-old-span.md)
 - [A wrong minority is most of a sample](handbacks/wrong-minority-is-most-of-a-sample.md)
 
 ## hosts
 
+- [Without packet stamps, an agent widened itself](hosts/agent-without-stamps-widens-itself.md)
+- [Behind a load balancer, a client stuck to a dead server](hosts/balanced-seed-sticks-to-a-dead-server.md)
 - [Cold hosts backed off from servers that answered](hosts/cold-hosts-back-off-from-servers-that-answer.md)
 - [Hosts of another site never found servers that had moved](hosts/far-hosts-never-find-moved-servers.md)
 - [A host that had polled fast was listed as silent](hosts/fast-poll-makes-hosts-silent.md)
@@ -187,6 +196,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [The chart's chronyd never restarted after a kill](kubernetes/helm-chronyd-stale-pid.md)
 - [Waiting pods gave up together](kubernetes/helm-disk-blip-stops-waiting-servers-together.md)
 - [An outage of DNS let a waiting server stop](kubernetes/helm-dns-outage-stops-waiting-server.md)
+- [The chart's hook failed at once on the last release's image](kubernetes/helm-hook-fails-on-the-last-image.md)
 - [A server whose disk hung never ended](kubernetes/helm-hung-server-never-stops.md)
 - [Keys couldn't be rotated by the chart's manual](kubernetes/helm-key-rotation-cannot-go-on.md)
 - [A long node name stopped the chart's agent](kubernetes/helm-long-node-name-stops-agent.md)
@@ -256,6 +266,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 ## library
 
 - [Cancelling a thread in a remote read ended the process](library/cancelled-thread-aborts-process.md)
+- [A forked child inherited a remote handle's tries](library/child-inherits-a-remote-handles-tries.md)
 - [A forked child's queue closed the child's own file](library/childs-queue-closes-its-file.md)
 - [A class loader that closed failed another's load of the jar](library/closing-class-loader-fails-anothers-load.md)
 - [C++ errors from another shared library weren't recognised](library/cpp-error-code-across-libraries.md)
@@ -266,6 +277,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A deleted page failed the reads of other threads](library/deleted-page-fails-reads-of-other-threads.md)
 - [A watchdog stayed on a deleted page, and missed doubtful windows](library/doubtful-misses-a-new-page.md)
 - [A fake clock called a scope that it lacks `NOT_SYNCED`](library/fake-clock-calls-a-lacking-scope-not-synced.md)
+- [Under gVisor a read never returned](library/fine-coarse-clock-hangs-reads.md)
 - [A thread's first id ended a process that had no memory](library/first-id-aborts-without-memory.md)
 - [A first remote read outwaits its timeout](library/first-remote-read-outwaits-its-timeout.md)
 - [gold could not link the carried library](library/gold-cannot-link-carried-library.md)
@@ -307,6 +319,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Stopping the example's merger dropped acknowledged events](library/stopped-merger-drops-acknowledged-events.md)
 - [The stream example held only while all its parts behaved](library/stream-example-trusts-its-peers.md)
 - [Reads that timed out kept a shared remote handle from settling](library/timed-out-reads-starve-shared-handle.md)
+- [Taking up a VMClock took all reads from containers](library/vmclock-strands-pods.md)
 - [Go's wait thread took a whole core after an error](library/wait-thread-spins-after-error.md)
 - [A wheel that Python 3.12 built aborted older Pythons](library/wheel-from-python-3-12-aborts-older-ones.md)
 
@@ -361,6 +374,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`steer transfer` needed a majority in reach of the command](membership/transfer-needs-majority-in-reach.md)
 - [`steer transfer` needed the steerer in reach, if a majority was](membership/transfer-needs-steerer-in-reach.md)
 - [An unsaved change hid the loss of an acknowledged one](membership/unsaved-change-hides-a-lost-one.md)
+- [`member wait-to-stop` approved a stop that left a site with no time](membership/wait-to-stop-lets-a-site-lose-its-time.md)
 - [`member wait-to-stop` found no cluster once its seeds were replaced](membership/wait-to-stop-misses-replaced-seeds.md)
 - [`wait-to-stop` let any unknown name stop](membership/wait-to-stop-passes-unknown-name.md)
 
@@ -400,6 +414,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## postgres
 
+- [A subscription's commit hung on its question to the publisher](postgres/asking-the-publisher-hangs.md)
 - [ATTACH failed beside a default partition](postgres/attach-beside-default-partition-fails.md)
 - [The manual's ATTACH changed a snapshot](postgres/attach-changes-snapshot.md)
 - [A base backup from before the update had no gap](postgres/backup-from-before-the-update-has-no-gap.md)
@@ -412,6 +427,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Stamps were deleted while their rows were attached again](postgres/cleanup-beside-reattach-loses-stamps.md)
 - [Reading the clock ended a subscriber's restore before its triggers came](postgres/clock-before-post-data-ends-restore.md)
 - [A schema that read the clock didn't restore](postgres/clock-in-schema-breaks-restore.md)
+- [The closer kept commits from ending an open gap](postgres/closer-keeps-commits-from-ending-a-gap.md)
 - [A copy of the files answered for times after it](postgres/copied-files-answer-for-lost-commits.md)
 - [A copy of a subscriber never gave a snapshot](postgres/copy-of-subscriber-never-reads.md)
 - [A copy of a subscriber that no stamp had reached gave an empty past](postgres/copy-of-unfed-subscriber-gives-empty-past.md)
@@ -425,6 +441,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A discard missed a snapshot from a jump](postgres/discard-misses-snapshot-from-a-jump.md)
 - [A crash undid a discard that a snapshot had shown](postgres/discard-undone-by-crash.md)
 - [A discard without a clock refused nothing](postgres/discard-without-clock-refuses-nothing.md)
+- [An image of the disk answered for lost commits](postgres/disk-image-answers-for-lost-commits.md)
 - [A subscription that had lost its tables changed a snapshot](postgres/dormant-subscription-changes-snapshot.md)
 - [Dropped databases used up early release](postgres/dropped-databases-keep-slots.md)
 - [The note of a dropped extension didn't survive a dump](postgres/dropped-extension-and-dumps.md)
@@ -451,6 +468,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [The guard ran an owner's code as the superuser](postgres/guard-runs-owners-code.md)
 - [With good oscillators, a jump still stops commits](postgres/jump-stops-commits-with-good-oscillators.md)
 - [lastval() gave the transaction's number](postgres/lastval-gives-txn-number.md)
+- [A load beside a subscription escaped the comparison with its dump](postgres/load-beside-a-subscription-is-not-compared.md)
 - [DDL on many tables took gigabytes](postgres/many-partitions-exhaust-memory.md)
 - [A trigger's name let TRUNCATE through](postgres/named-trigger-lets-truncate-through.md)
 - [Another event trigger's DDL made the guards forget their command](postgres/nested-ddl-hides-the-command.md)
@@ -460,6 +478,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A ledger in a new schema took an old table's name unnoticed by a dump](postgres/new-schema-hides-taken-name.md)
 - [A new standby lacked the lock of a schema's rename](postgres/new-standby-lacks-renames-lock.md)
 - [A dump restored into a database from an old template lost its past](postgres/old-template-voids-restored-past.md)
+- [A past from versions 1 to 3 was trusted](postgres/old-versions-past-is-trusted.md)
 - [An open reader missed an attached partition's rows](postgres/open-reader-misses-attached-rows.md)
 - [An open rename of an enum's value changed a snapshot](postgres/open-rename-changes-snapshot.md)
 - [Ordinary roles discarded the past, reopened gaps and stopped commits](postgres/ordinary-roles-write-own-tables.md)
@@ -533,10 +552,12 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Temporary objects took a whole ledger](postgres/temporary-objects-take-ledger.md)
 - [A temporary type took a ledger's column](postgres/temporary-type-drops-column.md)
 - [A slot with two_phase changed a former subscriber's snapshot](postgres/two-phase-slot-changes-snapshot.md)
+- [A publisher that wasn't asked counted as having no gap](postgres/unasked-publisher-counts-as-having-no-gap.md)
 - [An unrelated subscription deleted a dump's gap](postgres/unrelated-subscription-takes-dumps-gap.md)
 - [An unrelated column named txn stopped all snapshots](postgres/unrelated-txn-column-stops-snapshots.md)
 - [An unused publisher had no gap to bring over](postgres/unused-publisher-has-no-gap-to-bring-over.md)
 - [The update deadlocked with writers](postgres/update-deadlocks-with-writers.md)
+- [The update to version 5 hid the gap of a restore that was never used](postgres/update-hides-an-unused-restores-gap.md)
 - [The update ran an owner's code as the superuser](postgres/update-runs-owners-code.md)
 - [A subscriber's update never got its locks](postgres/update-starves-on-subscriber.md)
 - [The update from version 1 stopped a subscriber whose tables are ledgers](postgres/update-stops-subscriber-with-ledgers.md)
@@ -565,6 +586,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Old disks don't know of a slow host](recover/old-disks-forget-slow-host.md)
 - [A paused server obeys a `recover` that ended long ago](recover/paused-server-obeys-a-lapsed-recover.md)
 - [A plain `recover` can't take back its own clock](recover/plain-recover-keeps-a-mended-clock.md)
+- [`recover` took a stall for the end of a search](recover/recover-beside-a-stalled-host.md)
 - [`recover` evicted a server that nobody had called down](recover/recover-evicts-unnamed-server.md)
 - [`--no-host-survived` was taken between the polls of a slow host](recover/recover-forgets-slow-host.md)
 - [`recover` missed a majority that made frames slowly](recover/recover-ignores-slow-frames.md)
@@ -636,7 +658,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A run of lost packets with a long poll](scopes/seed-71016598.md)
 - [After a lag, each lost reply stopped frames for a second](scopes/seed-71021497.md)
 - [A slow liar in a site of two leaves spans wide for seconds](scopes/seed-91003277.md)
-- [At feature level 4, a site's era ignores its hosts' stored frames](scopes/site-era-ignores-the-hosts-frames.md)
+- [At feature level 4, a site's era ignored its hosts' stored frames](scopes/site-era-ignores-the-hosts-frames.md)
 - [A site that reboots in a cut refuses reads in its own scope](scopes/site-that-reboots-in-a-cut-refuses.md)
 - [A slow peer leaves its site's scope unpinned](scopes/slow-peer-unpins-site-scope.md)
 
@@ -651,6 +673,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A frame was skipped at a long `frame_ms`](steering/long-frame-skipped.md)
 - [Long frames were skipped after a crash](steering/long-frames-skipped-after-crash.md)
 - [Long frames made hosts ignore their poll](steering/long-frames-void-the-poll.md)
+- [A lost report moved the sites' places, and every scope widened](steering/lost-report-moves-the-sites.md)
 - [A site that was lost in a congestion left the others wide for good](steering/lost-site-freezes-passing-width.md)
 - [Anchors that missed a long frame waited for the next](steering/missed-anchors-wait-for-long-frames.md)
 - [One cut link widened a site, if there was a second](steering/one-cut-link-widens-a-site-beside-another.md)
@@ -686,6 +709,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Slews that cancel out misplace a packet's stamp](steps/slews-that-cancel-misplace-a-stamp.md)
 - [With the agent down, a step back of the wall clock hid a later one forward](steps/step-back-hides-step-forward.md)
 - [Without an agent, any step refuses reads](steps/step-back-refuses-without-an-agent.md)
+- [A step by zero ended the era](steps/step-by-zero-ends-the-era.md)
 - [A step of one of two servers and half the hosts leaves all wide](steps/step-of-one-server-and-half-the-hosts.md)
 - [A step of two sites' servers ends the era beside two hosts](steps/step-of-two-sites-beside-two-hosts-ends-era.md)
 - [A step of every wall clock ended the era if packets queued](steps/step-on-a-busy-link-ends-era.md)
@@ -700,6 +724,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 ## strays
 
 - [A change reached only a stray, and exited 0](strays/change-reaches-only-a-stray.md)
+- [A change reached a stray that somebody else had recovered, and exited 0](strays/change-reaches-unnoted-stray.md)
 - [Strays that made more changes captured a host](strays/changes-make-strays-outnumber-the-cluster.md)
 - [A command gave its change to a stray](strays/command-prefers-stray-to-cluster.md)
 - [Emptied servers brought a stray's time and roster back in their notes](strays/emptied-servers-keep-their-notes.md)
@@ -708,6 +733,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A `recover` that did nothing dropped the note of the latest change](strays/needless-recover-forgets-the-strays.md)
 - [A stray of 0.3.0 hides a cluster that has no steerer](strays/old-stray-hides-cluster-without-steerer.md)
 - [One look during a pause made commands forget the cluster](strays/one-blind-look-hands-commands-to-stray.md)
+- [After `recover` in a pod, changes were refused, and the remedy failed](strays/pod-cannot-vouch.md)
 - [After a power cut in a removal, hosts took their servers for strays](strays/power-cut-in-a-removal-makes-strays.md)
 - [Servers that were restored on new machines stayed strays](strays/recover-at-new-addresses-leaves-strays.md)
 - [`recover` did not say that it would recover strays](strays/recover-keeps-quiet-about-strays.md)
@@ -814,6 +840,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [An agent that dies between two writes hides a freeze](windows/aborted-agent-lists-a-freeze-as-clear.md)
 - [Challenges disarm the sound majority](windows/challenges-disarm-the-sound-majority.md)
 - [`doubtful` times out while nobody steers](windows/doubtful-hangs-while-nobody-steers.md)
+- [A failed look at the page listed an old list as clear](windows/failed-look-lists-an-old-list-as-clear.md)
 - [A freeze across a new era got no window](windows/freeze-across-an-era-no-window.md)
 - [A freeze that a step of the wall clock ended got no window](windows/freeze-then-wall-step-no-window.md)
 - [Clocks that jumped forward and back got a window that missed every wrong span](windows/jump-and-back-ends-window-early.md)
@@ -823,6 +850,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A new era hid a freeze from a host that read only in its site's scope](windows/new-era-hides-freeze-in-a-narrower-scope.md)
 - [A new era lists a jump as clear](windows/new-era-lists-a-jump-as-clear.md)
 - [An old absence makes a sound host's future doubtful](windows/old-absence-dooms-future-stamps.md)
+- [One server's challenge widened sound hosts](windows/one-liar-challenges-sound-hosts.md)
 - [A reader of a replaced page outlasts the window](windows/reader-of-replaced-page-outlasts-window.md)
 - [A reboot hides a jump that no agent saw](windows/reboot-hides-a-jump-that-no-agent-saw.md)
 - [A region that returns lists a jump as clear](windows/region-that-returns-lists-a-jump-as-clear.md)
