@@ -95,3 +95,26 @@ The wire and its jitter are about 0.06 of the hop, so the other 0.17 is the queu
 3. **The calm tail is the queue and the long poll together.** Faster cores or disks would gain nothing.
 
 One thing is unexplained. In the first measured second, some host of Carteret read 46 ms in its site's scope, one of Secaucus 41, and one of Frankfurt 15. The limits begin at 2 s.
+
+## Harrowgate, on real processes
+
+This is the brief's full size: 48 servers and 20,000 hosts, which take 3 million stamps a second while the steerer fails. It is `scenarios/harrowgate.toml` at seed 1, on one otherwise idle guest with 32 cores of an AMD EPYC.
+The target's 250,000 hosts were not run on machines for this table. Two builds ran in turn, three times each, and none of their 1.2 billion reads was out of order. Times are in ms.
+
+| | limit | 0.6.0 | c7ed613a |
+| --- | --- | --- | --- |
+| median half-width in Chicago | 4.0 | 4.17, 4.14, 4.12 | 4.14, 4.15, 4.12 |
+| the worst site's p99.9, in its worst second | 4.0 | 4.52, 4.54, 4.36 | 4.36, 4.41, 4.39 |
+| widest read | 4.0 | 4.77, 4.65, 4.44 | 4.47, 4.53, 4.45 |
+| median commit wait in Chicago | 8.0 | 8.36, 8.27, 8.24 | 8.27, 8.29, 8.24 |
+| its p99 | 8.0 | 8.72, 8.55, 8.49 | 8.52, 8.59, 8.52 |
+| p99.9 of all sites' waits | 8.0 | 9.8, 8.8, 10.6 | 11.1, 12.2, 11.1 |
+| until the last host had recovered from a fault | | 780, 750, 540 | 590, 540, 480 |
+
+The limit is a quarter of the 16 ms round trip between New Jersey and Chicago, and a wait is twice that. Every run misses the scenario's own limit of 4.25.
+
+In Chicago, 4.03 of a mean half-width is the distance and 0.07 to 0.09 is the host's own exchange. Waiting for a frame, the hop between servers and the margin are about 0.01 each or less.
+So 97% of a commit wait is waiting for what the network leaves unknown, and the typical one is within 4% of its limit. A steerer's crash added 0.05 to 0.11.
+
+The machine was about 80% busy: agents took 800 to 890 CPU seconds, servers 310 to 340, the programs that stamp 240 to 280, and the lab 95. All servers together synced their disks ten times a second.
+The slowest waits are 3 to 4 ms longer than the widest span, so they were last because their threads woke late, presumably for want of a core. That tail was longer with the newer build in all three turns, and I have not traced why.
