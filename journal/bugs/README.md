@@ -104,6 +104,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Hosts of a dead site never handed the time to another](handbacks/hosts-of-dead-site-never-hand-back.md)
 - [Hosts whose own servers were cut off never handed the time to the majority](handbacks/hosts-with-own-servers-never-hand-back.md)
 - [Hosts with a long poll never handed the time back](handbacks/long-poll-never-hands-back.md)
+- [A vote was compared with a median of any time, and overflowed](handbacks/median-of-any-time-overflows.md)
 - [Nearly all of a site's hosts set its time, though most of all hosts are sound](handbacks/nearly-all-near-hosts-set-the-time.md)
 - [One machine had three votes](handbacks/one-machine-three-votes.md)
 - [One site's wrong hosts set the time, though most of all hosts were sound](handbacks/one-sites-wrong-hosts-set-the-time.md)
@@ -408,6 +409,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Requests for the status kept out health checks](monitoring/status-requests-keep-out-health-checks.md)
 - [`status` showed hosts wide after they had narrowed](monitoring/status-shows-hosts-wide-after-they-narrowed.md)
 - [The 32nd site had no hosts](monitoring/thirty-second-site-has-no-hosts.md)
+- [Two types shared a name, and a server crashed](monitoring/two-types-share-a-name.md)
 - [A server that nobody heard looked healthy](monitoring/unheard-server-looks-healthy.md)
 - [`status --watch` brought back a note that `recover` had cleared](monitoring/watch-brings-back-stale-latest.md)
 - [`status --watch` overwrote another cluster's note](monitoring/watch-wipes-other-clusters-note.md)
