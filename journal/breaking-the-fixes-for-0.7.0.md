@@ -25,3 +25,13 @@ No rule is both safe in the one run and smooth in the other, so either the judge
 
 Of 3,000 seeds from 831000001, that was the only such run, and 20 failed otherwise. Five of those pass on 0.6.0. One is a width that the rule on dissent costs (831000112), and one fails on 0.6.0 at other seeds of its scenario (831000198).
 The rest are untraced: 831000171, 831000499 and 831001572.
+
+On 57b6c342, 8,000 seeds from 840000001 ran at level 3, and 2,000 from 841000001 at level 4. Of those, 44 and 28 failed by a width or a refusal. The judge called four wrong, all at level 3.
+
+| seed | what | on 0.6.0 |
+| --- | --- | --- |
+| 840001663 | A host whose clocks had jumped was still 10 µs wrong after 3 s. That is the open case `small-jump-outlasts-three-seconds`, by its look | the same |
+| 840004361, 840005132 | A host's width leapt after its site's servers, or one of them, froze and were cut off | passes |
+| 840005615 | A sound host reported a doubtful window, beside a server whose wall clock stepped in a cut | passes |
+
+The last three have the faults that bring a challenge, but I didn't trace them. None has a read out of order.

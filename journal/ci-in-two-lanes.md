@@ -9,7 +9,7 @@ only if it was merely late while the machine stalled. [The manual](../docs/inter
 
 ## What each step gains
 
-No whole run has been made on a quiet machine yet, so the aim of 25 minutes is not shown. One cold run shared the 32 cores with other work, at a load of 50 to 170, had from a third to a half of them, and was stopped
+These figures come from before [the first whole run](#the-first-whole-run). One cold run shared the 32 cores with other work, at a load of 50 to 170, had from a third to a half of them, and was stopped
 before the linters and most pure tests. All CPU seconds here come from that busy machine, where the release build takes 4,670 against the 2,830 that we once measured.
 
 | step | CPU s before | after | from |
@@ -33,6 +33,23 @@ That is 50,000 to 55,000, or 26 to 29 minutes of 32 such cores when cold. A warm
 `install` compiles the library several times, and 0.4.0 is built with its lab, which no check uses.
 
 Only `install` and the two cases that play four hours took over 10 minutes in that run, and all three start first.
+
+## The first whole run
+
+It took **39 minutes, against the aim of 25,** on a fresh clone of 57b6c342 with a warm ccache. Of 9,318 checks, one failed: a case was missing from the README. None was played again.
+A swarm at the lowest priority ran beside its last 12 minutes.
+
+| | CPU s |
+| --- | --- |
+| builds: release, ASan, planted, TSan, fuzzers, UBSan | 4,750, 4,410, 2,960, 2,490, 2,070, 2,050 |
+| linters | 9,620 |
+| tests under ASan, UBSan and TSan | 8,430, 6,120, 910 |
+| cases, planted bugs and `install` | 7,180, 2,220, 2,160 |
+| all | 58,700 |
+
+That is 31 minutes of 32 cores, so no schedule reaches the aim. The six builds are a third, and the release build got nothing from ccache. The analyzer saved little, since common headers had changed.
+No check started in the first five minutes. The last four went to one planted check, `steering_test`'s `Seeds/Rule.*`, which is not in the table of costs and so started last.
+Of 873 cases, 864 met a stall of 10 ms, from CI's own load. So in practice every late check would get its second try.
 
 ## Where the line for `long` is
 
