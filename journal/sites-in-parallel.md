@@ -24,7 +24,7 @@ I considered splitting a site, which has 12% of the hosts at most. Its LAN allow
 
 ## The result
 
-**The 5 minutes are not shown.** The machine was never quiet: its 32 cores had a load of 38 to 155, and the runs had a share of seven of them.
+**The 5 minutes are missed.** One later run of 57b6c342 had 32 nearly idle cores, and took 7 min 40 s and 2,960 CPU seconds. For the runs below the machine was never quiet: its 32 cores had a load of 38 to 155, and the runs had a share of seven of them.
 So a temporary probe took each lane's processor time. The **critical path** is the busiest lane's time in each 10 ms, summed, plus the common lane's.
 No number of cores can do better, and waking threads adds to it.
 
