@@ -183,7 +183,8 @@ TEST(ScenarioFile, ReadsBomAndCrlf) {
 
 TEST(ScenarioFile, AllThatShipParse) {
   int files = 0;
-  for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/bench/scenarios"}) {
+  for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/bench/scenarios",
+                             SOURCE_DIR "/bench/scenarios/target"}) {
     for (const auto& file : std::filesystem::directory_iterator(folder)) {
       if (file.path().extension() != ".toml") continue;
       const auto scenario = load_scenario(file.path());
