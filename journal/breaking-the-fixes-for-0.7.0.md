@@ -21,7 +21,7 @@ The reviewers also judged the changed tests in their parts. They gave two Postgr
 
 A challenge widens a sound host at once, and the judge calls that leap a wrong answer, as it breaks the limit on growth. We added no excuse for it.
 In seed 831000694, a site's two servers freeze for 32 ms, 60 ms from the other site, beside one host. The servers can't tell that from a jump of that host, which would leave its reads wrong.
-No rule is both safe in the one run and smooth in the other, so either the judge must learn of challenges or this stays.
+We thought that no rule is both safe in the one run and smooth in the other. But [the other site can tell the two apart](bugs/windows/frozen-servers-challenge-without-witnesses.md).
 
 Of 3,000 seeds from 831000001, that was the only such run, and 20 failed otherwise. Five of those pass on 0.6.0. One is a width that the rule on dissent costs (831000112), and one fails on 0.6.0 at other seeds of its scenario (831000198).
 The rest are untraced: 831000171, 831000499 and 831001572.
@@ -34,4 +34,4 @@ On 57b6c342, 8,000 seeds from 840000001 ran at level 3, and 2,000 from 841000001
 | 840004361, 840005132 | A host's width leapt after its site's servers, or one of them, froze and were cut off | passes |
 | 840005615 | A sound host reported a doubtful window, beside a server whose wall clock stepped in a cut | passes |
 
-The last three have the faults that bring a challenge, but I didn't trace them. None has a read out of order.
+The last three were challenges too, and the same rule mended them. None has a read out of order.

@@ -32,7 +32,7 @@ class AfterACoveredStep : public testing::Test {
     for (int n = 0; n < count; ++n) hosts.add(next_host(lead, half_width), kNow, began);
   }
   void add_peer(Duration lead) {
-    hosts.add_peer(Scope::cluster, kEra, {kNow.ticks, span_at(lead)});
+    hosts.add_peer(Scope::cluster, kEra, {kNow.ticks, span_at(lead)}, /*near=*/true);
   }
   std::vector<OscillatorId> challenged(Duration lead, Duration after = 1s) const {
     const Challenge challenge = hosts.challenges(kNow.ticks + after).cluster();
@@ -41,7 +41,8 @@ class AfterACoveredStep : public testing::Test {
                : std::vector<OscillatorId>{};
   }
 
-  HostsAhead hosts{PerScope<Ceiling>{{Ceiling{kClusterScope, kEra, {kNow.ticks, span_at(0ns)}}}}};
+  const PerScope<Ceiling> uncovered{{Ceiling{kClusterScope, kEra, {kNow.ticks, span_at(0ns)}}}};
+  HostsAhead hosts{{.uncovered = uncovered}};
   LocalTime began = kNow.ticks;
   OscillatorId last_host = 0;
 };
@@ -52,6 +53,30 @@ TEST_F(AfterACoveredStep, TwoHostsThatAreAheadAreChallengedEvenIfNoneKeptStep) {
   add_peer(0ms);
   EXPECT_THAT(challenged(2ms), IsEmpty()) << "other servers may have heard a third";
   EXPECT_THAT(challenged(2ms, 2s), ElementsAre(1, 2));
+}
+
+TEST_F(AfterACoveredStep, AServerThatHearsNoPeerOfItsSiteChallengesNobody) {
+  hosts = HostsAhead({.uncovered = uncovered, .alone_in_site = false});
+  add_hosts(1, 2ms);
+  EXPECT_THAT(challenged(2ms, 2s), IsEmpty());
+  add_peer(0ms);
+  EXPECT_THAT(challenged(2ms, 2s), ElementsAre(1));
+}
+
+TEST_F(AfterACoveredStep, OnlyALeadThatAnotherSiteDoesNotShowIsChallenged) {
+  constexpr ServerId kFar = 7;
+  const auto poll = [](LocalTime sent, Duration slower) {
+    return Link{.out = {sent, sent + 1h + slower}};
+  };
+  hosts = HostsAhead({.uncovered = uncovered, .far_links = {{{kFar, poll(kNow.ticks - 1s, 0ns)}}}});
+  add_hosts(1, 8ms);
+  EXPECT_THAT(challenged(8ms, 2s), IsEmpty()) << "its silence bears nothing out";
+  hosts.add_exchange(kFar, poll(kNow.ticks, -1h), kEra.rates());
+  EXPECT_THAT(challenged(8ms, 2s), IsEmpty()) << "nor does a new counter";
+  hosts.add_exchange(kFar, poll(kNow.ticks, 8ms), kEra.rates());
+  EXPECT_THAT(challenged(8ms, 2s), IsEmpty()) << "the server was frozen";
+  hosts.add_exchange(kFar, poll(kNow.ticks, 0ms), kEra.rates());
+  EXPECT_THAT(challenged(8ms, 2s), ElementsAre(1)) << "that poll was only late";
 }
 
 TEST_F(AfterACoveredStep, OneHostThatKeptStepChallengesTwoThatAreAheadWithAPeer) {

@@ -8,7 +8,7 @@ One of three servers lost 4 ms, and its wall clock was set forward, while it was
 
 **Not chosen.** Asking for two challengers. Servers hear different hosts, so a host that has jumped might be challenged by only one, and stay wrong.
 
-**What stays.** In a site of two the host takes the outer edges of both answers, and those test nothing. That is the open case `frozen-server-challenges-alone`.
+In a site of two the host takes the outer edges of both answers, and those test nothing. [A server now needs witnesses](frozen-servers-challenge-without-witnesses.md), which mends that.
 
 Swarm seed 821000213 showed a second way. The only server was frozen, and seven hosts showed that in the cluster's scope. But just two were in its site's scope, so it challenged them. Three hosts that are ahead in any scope now show a freeze, as a peer does.
 

@@ -15,14 +15,14 @@ constexpr Duration kPoll = Settings{}.host_poll;
 }  // namespace
 
 bool HostsAhead::in_use() const {
-  return std::ranges::any_of(uncovered_.all, [](const Ceiling& one) { return one.id != 0; });
+  return std::ranges::any_of(before_.uncovered.all, [](const Ceiling& one) { return one.id != 0; });
 }
 
 void HostsAhead::add(const Handback& handback, const Instant& now, LocalTime not_before) {
   if (handback.clock == 0 || handback.received.oscillator != now.oscillator) return;
   const LocalTime received = handback.received.ticks;
   for (const Scope scope : kScopes) {
-    const Ceiling& own = uncovered_[scope];
+    const Ceiling& own = before_.uncovered[scope];
     const HandedTime& time = handback.times[scope];
     auto& hosts = hosts_[scope];
     if (!own.applies_to(time, handback.era_of(scope)) || !plausible(time.span) ||
@@ -45,26 +45,45 @@ void HostsAhead::add(const Handback& handback, const Instant& now, LocalTime not
   }
 }
 
-void HostsAhead::add_peer(Scope scope, const Era& era, const Estimate& time) {
-  const Ceiling& own = uncovered_[scope];
-  peer_ahead_ |= own.id != 0 && own.era == era && own.is_below({.span = time.span}, time.as_of);
+void HostsAhead::add_peer(Scope scope, const Era& era, const Estimate& time, bool near) {
+  const Ceiling& own = before_.uncovered[scope];
+  if (own.id == 0 || own.era != era) return;
+  peer_ahead_ |= own.is_below({.span = time.span}, time.as_of);
+  near_peer_heard_ |= near;
+}
+
+// A far server's span may be too wide to show a freeze, but a poll then seems slower by its length.
+// One that seems quicker shows a break in the peer's counter, and bears out no more than that.
+void HostsAhead::add_exchange(ServerId peer, const Link& exchange, const Rates& rates) {
+  if (!before_.far_links || !before_.far_links->contains(peer)) return;
+  const Crossing& old = before_.far_links->at(peer).out;
+  const Duration change = std::chrono::abs(exchange.out.least_gap(old.sent, old.received, rates));
+  lost_by_link_ = std::min(lost_by_link_.value_or(change), change);
 }
 
 void HostsAhead::on_pause(Duration length, LocalTime now) {
   if (length > kLongestAbsence) most_heard_ = all_heard_ = now + kLongestSilence;
 }
 
-PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
-  PerScope<Challenge> all;
+// How much time the counter may have lost, by other servers. Nothing if they can't bear it out.
+std::optional<Duration> HostsAhead::lost_by_peers(LocalTime now) const {
   // Hosts that could win a vote in any scope show a freeze, as a peer does.
   const auto enough_ahead = [](const auto& hosts) {
     const auto is_ahead = [](const auto& host) { return host.second.ahead; };
     return std::cmp_greater_equal(std::ranges::count_if(hosts, is_ahead), kEnoughHosts);
   };
-  const bool frozen = peer_ahead_ || std::ranges::any_of(hosts_.all, enough_ahead);
+  if (peer_ahead_ || std::ranges::any_of(hosts_.all, enough_ahead)) return std::nullopt;
+  // Other servers may have heard more hosts, whose vote would end the search.
+  if (now - kLongestRetry - kPoll < std::max(all_heard_, all_ahead_heard_)) return std::nullopt;
+  if (!before_.alone_in_site && !near_peer_heard_) return std::nullopt;
+  return before_.far_links ? lost_by_link_ : 0ns;
+}
+
+PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
+  PerScope<Challenge> all;
   for (const Scope scope : kScopes) {
     if (now < most_heard_ || hosts_[scope].empty()) continue;
-    Challenge challenge{uncovered_[scope]};
+    Challenge challenge{before_.uncovered[scope]};
     const Rates rates = challenge.ceiling.era.rates();
     std::vector<ClusterTime> edges;
     for (const auto& [clock, host] : hosts_[scope]) {
@@ -72,17 +91,14 @@ PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
       if (host.in_step) edges.push_back(host.in_step->at(now, rates).latest);
     }
     const size_t ahead = challenge.hosts.size();
-    // Other servers may have heard more hosts, whose vote would end the search.
-    const bool alone =
-        !frozen && now - kLongestRetry - kPoll >= std::max(all_heard_, all_ahead_heard_);
-    const size_t of_few = alone ? 0 : 1;
-    const size_t of_all = ahead < kEnoughHosts ? of_few : ahead;
+    Estimate& time = challenge.ceiling.time;
+    time = {now, time.at(now, rates)};
+    if (const auto lost = lost_by_peers(now)) edges.push_back(time.span.latest + *lost);
+    const size_t of_all = ahead < kEnoughHosts ? 1 : ahead;
     const size_t needed = now >= all_heard_ ? of_all : 2 * ahead;
     if (ahead == 0 || edges.size() < needed) continue;
     std::ranges::sort(edges);
-    Estimate& time = challenge.ceiling.time;
-    time = {now, time.at(now, rates)};
-    if (needed > 0) time.span.latest = std::max(time.span.latest, edges[needed - 1]);
+    time.span.latest = std::max(time.span.latest, edges[needed - 1]);
     all[scope] = std::move(challenge);
   }
   return all;

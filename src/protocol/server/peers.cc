@@ -1,7 +1,6 @@
 #include "protocol/server/peers.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "common/base/vectors.h"
@@ -171,6 +170,14 @@ std::vector<ServerId> Peers::with_rows(const HasRow& has_row) const {
     if (!peer.replaced && has_row(peer.link.peer)) servers.push_back(peer.server);
   }
   return servers;
+}
+
+std::map<ServerId, Link> Peers::links_beyond(SiteId home) const {
+  std::map<ServerId, Link> links;
+  for (const Peer& peer : peers_) {
+    if (!peer.replaced && peer.site != home) links[peer.server] = peer.link;
+  }
+  return links;
 }
 
 const Peers::Peer* Peers::find(ServerId server) const {

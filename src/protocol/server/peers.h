@@ -6,6 +6,7 @@
 // second-best edges of a site's peers.
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -67,6 +68,8 @@ class Peers {
                                  const Rates& rates) const;
   // The servers whose present oscillators have a row.
   std::vector<ServerId> with_rows(const HasRow& has_row) const;
+  // The links to the present oscillators of other sites' servers.
+  std::map<ServerId, Link> links_beyond(SiteId home) const;
   // A server's present oscillator, and the link to that. Null if there is none.
   const Peer* find(ServerId server) const;
   const Link* link_to(ServerId server) const;

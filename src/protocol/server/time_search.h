@@ -28,13 +28,14 @@ class TimeSearch {
     ahead_.add(handback, now, began_);
   }
   // The first is for the next oscillator's second, if this one ends by covering a step.
-  HostsAhead before_covering(const TimeState& state, LocalTime now) const;
+  HostsAhead before_covering(const TimeState& state, const Topology& topology, LocalTime now) const;
   void after_covering(HostsAhead ahead) { ahead_ = std::move(ahead); }
-  void add_peer(Scope scope, const Era& era, const Estimate& time) {
-    ahead_.add_peer(scope, era, time);
+  void add_peer(Scope scope, const Era& era, const Estimate& time, bool near) {
+    ahead_.add_peer(scope, era, time, near);
   }
   // For a reply from a server of another site.
-  void note_peer(bool has_time) {
+  void note_peer(ServerId peer, const Link& exchange, const Rates& rates, bool has_time) {
+    ahead_.add_exchange(peer, exchange, rates);
     if (!time_was_kept_) time_was_kept_ = has_time;
   }
   PerScope<Challenge> challenges(LocalTime now) const;
