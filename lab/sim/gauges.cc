@@ -85,6 +85,7 @@ Json load_of(ServerMachine& server, Network& network) {
       {"dropped", traffic.dropped},
       {"interface_busy", share(traffic.busy)},
       {"queued_ms", to_ms(traffic.queued) / static_cast<double>(std::max(traffic.packets, 1UL))},
+      {"control", work.control},
       {"replying", share(work.replying)},
       {"controlling", share(work.controlling)},
       {"saving", share(work.saving)}};
