@@ -80,6 +80,16 @@ void World::reload_seeds() {
   }
 }
 
+void World::set_seeds(const std::vector<size_t>& indexes) {
+  for (FakeHost& host : hosts) {
+    auto fresh = std::make_shared<AgentSetup>(*setup(host.site, {}));
+    fresh->seeds.clear();
+    for (const size_t index : indexes)
+      fresh->seeds.push_back(servers[index].member.address_from(host.site));
+    host.agent.set_setup(fresh);
+  }
+}
+
 void World::hide_machine(FakeHost& host) {
   auto hidden = std::make_shared<AgentSetup>(*setup(host.site, {}));
   hidden->machine_hidden = true;
@@ -253,6 +263,7 @@ void World::answer(const Packet& request, Duration arrived) {
   service.own_scopes = service.roster->settings.feature_level >= kOwnScopesLevel;
   service.wants_handback = server.wants_handback;
   service.outage = server.outage;
+  service.unheard = server.unheard;
   service.changes = server.changes;
   service.utc = server.utc;
   ReplyBuffer buffer;

@@ -26,6 +26,7 @@ struct FakeServer {
   size_t largest_request = kLargestReceived;  // that the path to it carries
   bool wants_handback = false;
   Outage outage;
+  std::optional<std::vector<ServerId>> unheard;  // as in Service
   ChangeCount changes;
   std::shared_ptr<const Roster> own_roster;  // if it has an older one
   Era era = kEra;
@@ -95,6 +96,8 @@ class World {
   void set_keys(const KeyRing& masters, bool on_hosts);
   // Gives all hosts the present members as their seeds.
   void reload_seeds();
+  // Gives all hosts these servers as their seeds.
+  void set_seeds(const std::vector<size_t>& indexes);
   void hide_machine(FakeHost& host);
   void restart(FakeHost& host);
   void set_rate(FakeHost& host, double ppm) const;

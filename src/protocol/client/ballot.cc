@@ -132,6 +132,7 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
     if (!directory->servers.empty() && reply.roster_saved())
       trust_.on_floor({directory->site, directory->floor, reply.roster_version});
     if (staying && directory->site == site_) trust_.compare(*directory, seeds);
+    trust_.take_report(directory->seeds, seeds);
     if (reply.roster_version == home_.roster_version || home_.precedes_roster_of(reply))
       trust_.on_newest(*directory);
   }

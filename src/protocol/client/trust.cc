@@ -36,7 +36,7 @@ void Trust::resume(const HostMemory& memory, const PerScope<Era>& eras,
   eras_ = eras;
   ids_ = ids;
   rates_ = loosest_rates(eras);
-  ready_ = eras != PerScope<Era>{};
+  ready_ = !is_cold();
   confirmed_ = now;
   era_given_.all.fill(now);
   resume_disproved(memory.disproved);
@@ -164,6 +164,11 @@ Verdict Trust::admit_scopes(HostReply& reply, Verdict verdict, const PerScope<Sc
 void Trust::enter(Scope scope, const Era& era) {
   revision_ += std::exchange(eras_[scope], era).id != 0 || scope == Scope::cluster ? 1 : 0;
   rates_ = loosest_rates(eras_);
+  if (!has_put_off_seeds()) return;
+  for (Stranger& stranger : strangers_) stranger.put_off = false;
+  tries_ = 0;
+  ready_ = false;
+  check_ready();
 }
 
 void Trust::expire(LocalTime now, Duration after) {
@@ -201,6 +206,23 @@ void Trust::compare(const Directory& directory, std::span<const Address> seeds) 
   compared_ = true;
   listed_servers_ = directory.home_servers.site;
   check_ready();
+}
+
+// Servers that have just started have no steerer, and can't say who follows it. But nor do they
+// have time to give, so the host need not ask the members yet.
+void Trust::take_report(const SeedReport& report, std::span<const Address> seeds) {
+  if (report.count == 0 || !report.answers(hashes_of(seeds))) return;
+  for (size_t place = 0; place < report.count; ++place) {
+    const auto stranger = std::ranges::find(strangers_, seeds[place], &Stranger::address);
+    if (stranger == strangers_.end()) continue;
+    stranger->answered |= (report.following >> place & 1U) != 0;
+    stranger->put_off |= (report.members >> place & 1U) != 0 && is_cold();
+  }
+  check_ready();
+}
+
+bool Trust::has_put_off_seeds() const {
+  return std::ranges::any_of(strangers_, &Stranger::put_off);
 }
 
 void Trust::canvass(std::span<const Address> servers, size_t members) {
@@ -289,6 +311,7 @@ std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
   const bool first = !ready_ && tries_ == 0;
   const bool all = std::ranges::none_of(strangers_, &Stranger::owes_an_answer);
   const Duration later = all ? kAfterAnAnswer : kBetweenLaterInquiries;
+  if (first) inquired_ = now;
   if (strangers_.empty() || (!first && !passed(ready_ ? later : kBetweenTries, inquired_, now)))
     return due;
   inquired_ = now;
@@ -334,7 +357,7 @@ void Trust::ask_seeds_again() {
 
 bool Trust::disproves(const ListedFloor& listed, const HostReply& reply, LocalTime sent,
                       LocalTime heard) {
-  if (listed.floor == 0ns || eras_ == PerScope<Era>{}) return false;  // an era has the drift bound
+  if (listed.floor == 0ns || is_cold()) return false;  // an era has the drift bound
   auto found =
       std::ranges::find(floors_, listed.site, [](const Floor& one) { return one.listed.site; });
   if (found == floors_.end()) found = floors_.insert(found, {listed});

@@ -6,7 +6,8 @@
 //    is a stray: cut off, or on a disk that has gone back;
 // 2. it is in the latest era, unless that era came from strays or has expired;
 // 3. the seeds outside the roster have had their say, since a stray's roster omits the servers that
-//    would expose it;
+//    would expose it. So have those inside it, unless a server reports that they follow its own
+//    steerer, and so know of no change that it lacks;
 // 4. it is not narrowed by a floor that the host's own round trips have disproved. Ballot also
 // leaves
 //    out one that the servers have; and
@@ -101,6 +102,10 @@ class Trust {
   std::vector<Inquiry> inquiries(LocalTime now, Random& random);
   // Holds time back until they have all been asked again.
   void ask_seeds_again();
+  // No server has offered it time, so its requests for directories are to list its seeds.
+  bool is_cold() const { return eras_ == PerScope<Era>{}; }
+  // Every request is to ask for a directory, so that the first offer comes with a SeedReport.
+  bool has_put_off_seeds() const;
 
   // Whether this is from a stray whose scopes' time might count, if its roster were known.
   bool needs_directory_of(const HostReply& reply) const;
@@ -147,9 +152,10 @@ class Trust {
     bool canvassed = false;  // rule 5 has yet to hear it
     bool listed = false;     // it is in the roster, and asked only for rule 5
     bool silent = false;     // through all tries, and since
+    bool put_off = false;    // rule 3 needs its answer only once some server offers time
 
     const Address& address() const { return inquiry.to; }
-    bool owes_an_answer() const { return canvassed || (!listed && !answered); }
+    bool owes_an_answer() const { return canvassed || (!listed && !answered && !put_off); }
   };
   struct Floor {
     ListedFloor listed;  // when it was first beaten
@@ -177,6 +183,7 @@ class Trust {
   void enter(Scope scope, const Era& era);
   // `directory` lists the host's own site, and is the one in use.
   void compare(const Directory& directory, std::span<const Address> seeds);
+  void take_report(const SeedReport& report, std::span<const Address> seeds);
   // `directory` is the newest, of any site.
   void on_newest(const Directory& directory) { memory_.home_servers = directory.home_servers; }
   Stranger* sender_of(const HostReply& reply);  // null unless it answers an inquiry

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/base/random.h"
+#include "common/base/vectors.h"
 
 namespace sc {
 namespace {
@@ -28,9 +29,26 @@ Atlas::Atlas(std::shared_ptr<const Roster> roster, std::vector<ServerId> anchors
     auto site = std::ranges::find(sites_, member.site_id(), &Site::id);
     if (site == sites_.end()) site = sites_.insert(site, Site{member.site_id()});
     site->servers.push_back({member.id(), &member, std::ranges::count(anchors_, member.id()) > 0});
+    addresses_.push_back({hash_of(member.address), member.id(), member.site_id()});
+    addresses_.push_back({hash_of(member.wan_address), member.id()});
   }
+  std::ranges::sort(addresses_, {}, &KnownAddress::hash);
   std::erase_if(sites_, [this](const Site& site) { return !roster_->gives_time(site.id); });
   for (Site& site : sites_) site.region = roster_->settings.scopes_of(site.id)[Scope::region];
+}
+
+SeedReport Atlas::report_on(std::span<const SeedHash> seeds, SiteId hosts_site,
+                            const std::optional<std::vector<ServerId>>& unheard) const {
+  SeedReport report{.count = static_cast<uint8_t>(seeds.size()), .digest = sc::digest_of(seeds)};
+  for (size_t place = 0; place < seeds.size(); ++place) {
+    for (const KnownAddress& known :
+         std::ranges::equal_range(addresses_, seeds[place], {}, &KnownAddress::hash)) {
+      if (known.only_from != 0 && known.only_from != hosts_site) continue;
+      report.members |= uint64_t{1} << place;
+      if (unheard && !has(*unheard, known.server)) report.following |= uint64_t{1} << place;
+    }
+  }
+  return report;
 }
 
 uint32_t Atlas::digest_of(const Site& site, bool only_anchors) {

@@ -24,6 +24,9 @@ class Atlas {
   // Some servers of `listed`, anchors first, for a host in `hosts_site`. Each `draw` gives its own
   // even choice, which changes as little as it can when members come and go.
   Directory directory(SiteId listed, SiteId hosts_site, uint64_t draw);
+  // On the seeds of a host in `hosts_site`. `unheard` is as in Service.
+  SeedReport report_on(std::span<const SeedHash> seeds, SiteId hosts_site,
+                       const std::optional<std::vector<ServerId>>& unheard) const;
 
  private:
   struct Entry {
@@ -36,6 +39,11 @@ class Atlas {
     ScopeId region = 0;
     std::vector<Entry> servers;
     Duration floor{};  // from `floors_from_`
+  };
+  struct KnownAddress {
+    SeedHash hash = 0;
+    ServerId server = 0;
+    SiteId only_from = 0;  // elsewhere, a site's inner address may be another machine's
   };
   struct Drawn {
     __uint128_t score = 0;
@@ -52,6 +60,7 @@ class Atlas {
   std::shared_ptr<const Roster> roster_;
   std::vector<ServerId> anchors_;
   std::vector<Site> sites_;
+  std::vector<KnownAddress> addresses_;  // of all members, by hash
   std::optional<SiteId> floors_from_;
   std::vector<Drawn> drawn_;
 };

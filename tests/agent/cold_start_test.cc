@@ -1,0 +1,125 @@
+// Which of its seeds a cold host must hear from.
+
+#include <numeric>
+
+#include "site.h"
+
+namespace sc::test {
+namespace {
+
+constexpr size_t kHosts = 50;
+
+// Twelve sites of three servers, all of which are seeds, and all of which follow one steerer.
+struct ManySeeds : World {
+  ManySeeds() {
+    for (char site = 'a'; site <= 'l'; ++site) add_servers({site}, 3);
+    for (FakeServer& server : servers) server.unheard.emplace();
+  }
+  void start_hosts(size_t count = kHosts) {
+    add_hosts("a", count);
+    std::vector<size_t> all(servers.size());
+    std::iota(all.begin(), all.end(), 0);
+    set_seeds(all);
+  }
+  uint64_t requests_to_other_sites() const {
+    uint64_t sum = 0;
+    for (size_t n = 3; n < servers.size(); ++n) sum += servers[n].requests;
+    return sum;
+  }
+  // The last server alone holds the cluster's history, and the others give a wrong time.
+  FakeServer& leave_one_sound() {
+    for (FakeServer& server : servers) server.error = 1s;
+    servers.back().error = 0s;
+    servers.back().changes = {4, 4};
+    return servers.back();
+  }
+};
+
+TEST(ColdHosts, AskOneSeedAndThenTheirOwnSite) {
+  ManySeeds world;
+  world.start_hosts();
+  world.run(50ms);
+  EXPECT_TRUE(healthy(world.run(1s)));
+  EXPECT_LE(world.requests_to_other_sites(), kHosts);
+}
+
+TEST(ColdHosts, SpareTheSeedsOfAClusterThatStartsWithThem) {
+  ManySeeds world;
+  for (FakeServer& server : world.servers) {
+    server.has_time = false;
+    server.unheard.reset();
+  }
+  world.start_hosts();
+  world.run(300ms);
+  for (FakeServer& server : world.servers) {
+    server.has_time = true;
+    server.unheard.emplace();
+  }
+  world.run(300ms);
+  EXPECT_TRUE(healthy(world.run(1s)));
+  EXPECT_LE(world.requests_to_other_sites(), 6 * kHosts);
+}
+
+TEST(ColdHosts, AskAMemberThatTheSteererDoesNotHear) {
+  ManySeeds world;
+  const ServerId sound = world.leave_one_sound().member.id();
+  for (FakeServer& server : world.servers) server.unheard = {sound};
+  // A contact is not asked, so the directories must name other servers of that site.
+  world.servers[33].anchor = world.servers[34].anchor = true;
+  world.start_hosts();
+  EXPECT_EQ(world.run(1s).wrong, 0);
+}
+
+TEST(ColdHosts, AskTheMembersOnceAServerWithoutASteererOffersTime) {
+  for (const Duration timeless : {0ms, 100ms}) {
+    ManySeeds world;
+    world.leave_one_sound();
+    world.servers[33].anchor = world.servers[34].anchor = true;
+    for (FakeServer& server : world.servers) {
+      server.unheard.reset();
+      server.has_time = timeless == 0ms;
+    }
+    world.start_hosts();
+    world.run(timeless);
+    for (FakeServer& server : world.servers) server.has_time = true;
+    EXPECT_EQ(world.run(1s).wrong, 0) << timeless.count();
+  }
+}
+
+TEST(ColdHosts, AskASeedOutsideTheRoster) {
+  ManySeeds world;
+  world.leave_one_sound();
+  world.remove_server(35);
+  world.start_hosts();
+  EXPECT_EQ(world.run(1s).wrong, 0);
+}
+
+// The last seed is new in the list, at the place of one that the report clears.
+TEST(ColdHosts, TakeNoReportOnAnEarlierListOfSeeds) {
+  ManySeeds world;
+  world.add_servers("m", 1);
+  world.leave_one_sound();
+  world.remove_server(36);
+  world.add_hosts("a", kHosts);
+  world.set_seeds({3, 4});
+  world.run(1ms);
+  world.set_seeds({3, 36});
+  EXPECT_EQ(world.run(1s).wrong, 0);
+}
+
+TEST(ColdHosts, AskTheSeedsThatARequestHasNoRoomFor) {
+  ManySeeds world;
+  world.add_servers("m", 2 * kMostSeedHashes);
+  for (FakeServer& server : world.servers) server.unheard.emplace();
+  world.leave_one_sound();
+  world.remove_server(world.servers.size() - 1);
+  world.start_hosts(5);
+  for (FakeHost& host : world.hosts) {
+    const std::string name(kLongestName, 'x');
+    host.agent.set_card({.name = name, .site = name});
+  }
+  EXPECT_EQ(world.run(1s).wrong, 0);
+}
+
+}  // namespace
+}  // namespace sc::test
