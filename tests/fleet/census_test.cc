@@ -100,6 +100,30 @@ TEST_F(Servers, TheFreshestCardDecides) {
   EXPECT_EQ(must(take_census(target)).hosts.at(0).last.half_width, 2ms);
 }
 
+TEST_F(Servers, OneServerThatHeardAGoodbyeIsEnoughUnlessTheHostCameBack) {
+  for (const char* name : {"gone", "back"}) {
+    hear(0, sighting(name, keys), 2min);
+    hear(0, goodbye(name, keys), 1min);
+    Sighting last = sighting(name, keys);
+    last.card.run = name == std::string("back") ? 2 : 1;
+    hear(1, last, 1min - 10ms);  // a longer way makes a card seem later than the goodbye
+  }
+  EXPECT_THAT(listed(), ElementsAre("back:silent"));
+  EXPECT_THAT(listed(true), ElementsAre("back:silent", "gone:"));
+  EXPECT_TRUE(must(take_census(target, true)).hosts.at(1).has_left());
+  EXPECT_EQ(size(0) + size(1), 4) << "a goodbye has no server forget a host";
+}
+
+TEST_F(Servers, AReadOnlyKeyGivesTheSameListAndTidiesNothing) {
+  hear(0, sighting("dead", keys), 1min);
+  hear(0, sighting("moved", keys), 1min);
+  hear(2, sighting("moved", keys));
+  target.keys = read_only_keys_of(keys);
+  EXPECT_THAT(listed(), ElementsAre("dead:silent"));
+  EXPECT_TRUE(must(take_census(target)).complete());
+  EXPECT_EQ(size(0), 2);
+}
+
 TEST_F(Servers, AHostThatFallsSilentDuringACensusStaysListed) {
   std::vector<std::string> expected;
   for (int n = 0; n < 400; ++n) {

@@ -27,4 +27,10 @@ inline Sighting sighting(const std::string& name, const ServerKeys& keys,
           half_width};
 }
 
+inline Sighting goodbye(const std::string& name, const ServerKeys& keys) {
+  Sighting last = sighting(name, keys);
+  last.card.leaving = true;
+  return last;
+}
+
 }  // namespace sc::test

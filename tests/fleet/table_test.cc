@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <set>
 
@@ -37,6 +38,95 @@ class Table : public testing::Test {
   ServerKeys keys = generate_keys();
   HostTable table{1, "1.10.0", keys, 50'000};
 };
+
+TEST_F(Table, AGoodbyeCountsOnlyForTheRunThatWasHeardLast) {
+  const auto in_trouble = [&] { return ask<HostPage>(AskHosts{}, 1min).hosts.size(); };
+  table.add(goodbye("unknown", keys), 0s);
+  EXPECT_EQ(table.size(), 0);
+  table.add(sighting("h", keys), 0s);
+  const Sighting overtaken = sighting("h", keys);
+  table.add(goodbye("h", keys), 0s);
+  table.add(overtaken, 0s);
+  EXPECT_EQ(in_trouble(), 0);
+
+  Sighting restarted = sighting("h", keys);
+  restarted.card.run = 2;
+  table.add(restarted, 1s);
+  table.add(goodbye("h", keys), 1s);
+  EXPECT_EQ(in_trouble(), 1) << "the second run died without a word";
+}
+
+TEST_F(Table, ASilentHostExpires) {
+  table.set_expiry(1h);
+  table.add(sighting("h", keys), 0s);
+  table.measure(1h + kSilentAfter);
+  EXPECT_EQ(ask<HostPage>(AskHosts{}, 1h + kSilentAfter).hosts.size(), 1);
+  const Duration later = 1h + kSilentAfter + 1ms;
+  EXPECT_THAT(ask<HostPage>(AskHosts{.all = true}, later).hosts, IsEmpty());
+  table.measure(later);
+  EXPECT_EQ(table.size(), 0);
+}
+
+TEST_F(Table, RecoverStillWaitsForASlowHostThatHasLeftOrExpired) {
+  table.set_expiry(1h);
+  for (Sighting host : {sighting("h", keys), goodbye("h", keys)}) {
+    host.card.poll_ms = 9000;
+    table.add(host, 0s);
+  }
+  for (const Duration now : {0h, 2h, 3h}) {
+    table.measure(now);
+    EXPECT_EQ(table.size(), now == 0h ? 1 : 0);
+    EXPECT_EQ(table.slowest_poll(), 9s);
+  }
+}
+
+TEST_F(Table, TenThousandHostsReplacedEachHourCauseNoTroubleAndTakeNoMoreMemory) {
+  constexpr int kEachHour = 10'000;
+  constexpr int kEachMinute = kEachHour / 60 + 1;
+  table.set_expiry(1h);
+  size_t after_warming_up = 0;
+  for (int minute = 0, host = 0; minute < 8 * 60; ++minute) {
+    const Duration now = minute * 1min;
+    for (int n = 0; n < kEachMinute; ++n, ++host) {
+      table.add(sighting(std::to_string(host), keys), now);
+      table.add(goodbye(std::to_string(host), keys), now);
+    }
+    table.measure(now);
+    ASSERT_LE(table.size(), 61 * kEachMinute);
+    if (minute % 60 != 59) continue;
+    const auto page = ask<HostPage>(AskHosts{}, now + 30s);
+    ASSERT_THAT(page.hosts, IsEmpty());
+    ASSERT_FALSE(page.next);
+    const struct mallinfo2 heap = mallinfo2();
+    if (minute / 60 == 2) after_warming_up = heap.uordblks + heap.hblkhd;
+    if (minute / 60 > 2) {
+      EXPECT_LE(heap.uordblks + heap.hblkhd, after_warming_up + 100'000);
+    }
+  }
+}
+
+TEST_F(Table, VerdictsOfHostsThatHaveAllLeftFitADatagram) {
+  AskVerdicts all;
+  for (size_t n = 0; n < kMostAskedHosts; ++n) {
+    table.add(sighting(std::to_string(n), keys), 0s);
+    table.add(goodbye(std::to_string(n), keys), 0s);
+    all.hosts.push_back(id_of(std::to_string(n)));
+  }
+  EXPECT_EQ(ask<Verdicts>(all).hosts.size(), kMostAskedHosts);
+  all.hosts.resize(kUsualAskedHosts);
+  EXPECT_EQ(ask<Verdicts>(all).goodbyes.size(), kUsualAskedHosts);
+}
+
+TEST_F(Table, AReadOnlyKeyForgetsNothingEvenWithAnAdministratorsTicket) {
+  table.add(sighting("h", keys), 0s);
+  const AskVerdicts order{{id_of("h")}, true, ask<Verdicts>(AskVerdicts{}, 1min).ticket, true};
+  const Bytes packet = seal(Channel::fleet_request, keys.cluster, read_only_keys_of(keys).ring[0],
+                            encode(FleetRequest{7, 1, order}));
+  EXPECT_TRUE(table.respond(packet, 1min));
+  EXPECT_EQ(table.size(), 1);
+  ask<Verdicts>(order, 1min);
+  EXPECT_EQ(table.size(), 0);
+}
 
 TEST_F(Table, NamesAHostThatMissesAServerWhileItsCardIsRecent) {
   Sighting host = sighting("h", keys);

@@ -229,7 +229,8 @@ TEST_P(CardsByKernel, TheServerListsEveryHostWhoseCardItsKernelAnswered) {
   }));
   crowd.reset();
   const ServerKeys all = rig->keys();
-  const CensusTarget target{{all.cluster, all.admin}, {rig->member(0)}, 1s};
+  const AdminKeys admin{all.cluster, all.admin};
+  const CensusTarget target{admin, {rig->member(0)}, 1s};
   const Address own = Address::parse(GetParam() ? "[fd00::1]:1" : "10.0.0.1:1").value();
   EXPECT_TRUE(eventually([&] {
     for (const HostRecord& record : take_census(target, true).value_or(Census{}).hosts) {

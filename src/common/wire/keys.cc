@@ -35,6 +35,24 @@ Key derive_host_key(const Key& master, uint64_t id) {
   return key;
 }
 
+// No packet is as short as these two bytes, and a hallmark is the MAC of one.
+Key derive_read_only_key(const Key& admin) {
+  Key key{admin.generation ^ kReadOnlyFlip};
+  std::ranges::copy(mac_of(std::array<uint8_t, 2>{}, admin.secret), key.secret.begin());
+  return key;
+}
+
+// The administrators' come first, and so win a clash of generations.
+KeyRing command_keys(const ServerKeys& keys) {
+  KeyRing ring = keys.admin;
+  for (const Key& key : keys.admin) ring.push_back(derive_read_only_key(key));
+  return ring;
+}
+
+bool is_read_only(uint32_t generation, const ServerKeys& keys) {
+  return std::ranges::count(keys.admin, generation, &Key::generation) == 0;
+}
+
 // No packet is as short, so this is the MAC of none.
 Hallmark hallmark_of(const Key& key) {
   const Mac mac = mac_of(std::array<uint8_t, 1>{}, key.secret);

@@ -1,6 +1,6 @@
 #pragma once
 
-// The three kinds of key, and the header and MAC around every packet.
+// The kinds of key, and the header and MAC around every packet.
 //
 // The MAC covers the whole packet, with its channel and cluster, so none can be forged, altered or
 // taken for another kind. It hides nothing, and stops no replay: each protocol sees to that.
@@ -55,9 +55,21 @@ struct HostKeys {
 struct AdminKeys {
   ClusterId cluster = 0;
   KeyRing ring;
+  bool read_only = false;  // the ring is from `derive_read_only_key`
 };
 
 Key derive_host_key(const Key& master, uint64_t id);
+
+// A read-only key derives from an administrator's, so servers store none, and it rotates with that.
+// Packets tell the two apart by this bit of the generation, which is flipped.
+inline constexpr uint32_t kReadOnlyFlip = 1U << 31;
+Key derive_read_only_key(const Key& admin);
+// All that a server accepts from commands.
+KeyRing command_keys(const ServerKeys& keys);
+// For the generation of one of those.
+bool is_read_only(uint32_t generation, const ServerKeys& keys);
+inline constexpr const char* kKeyIsReadOnly =
+    "this key is read-only, so nothing was changed; give --config the administrators' admin.toml";
 
 enum class Channel : uint8_t {
   host_request = 1,

@@ -60,7 +60,8 @@ std::optional<Bytes> PassIssuer::challenge(ByteView packet, const Address& from,
     // A relay may take a new port for each datagram.
     if (for_any_port(mark.pass) == for_any_port(valid)) pass = for_any_port(pass);
   }
-  const auto opened = open_sealed(packet, header.channel, keys.cluster, keys.admin);
+  const KeyRing ring = command_keys(keys);
+  const auto opened = open_sealed(packet, header.channel, keys.cluster, ring);
   if (!opened) return std::nullopt;
   return seal(Channel::pass, keys.cluster, *opened->key, encode(PassOffer::name_of(packet)),
               std::bit_cast<uint64_t>(RequestMark{pass}));

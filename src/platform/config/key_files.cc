@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "common/base/number.h"
+#include "common/base/vectors.h"
 #include "platform/config/table.h"
 #include "platform/os/entropy.h"
 
@@ -13,6 +14,7 @@ namespace sc {
 namespace {
 
 constexpr int64_t kFormat = 1;
+constexpr std::string_view kReadOnly = "read-only";
 constexpr size_t kLongestRing = 8;
 constexpr uint32_t kLastGeneration = std::numeric_limits<uint32_t>::max();
 
@@ -95,6 +97,11 @@ KeyRing read_ring(const Table& top, std::string_view name) {
   return ring;
 }
 
+KeyRing flipped(KeyRing ring) {
+  for (Key& key : ring) key.generation ^= kReadOnlyFlip;
+  return ring;
+}
+
 Result<Table> open_keys(const Path& file, std::string_view kind) {
   Table top = TRY(Table::load(file));
   std::error_code ignored;
@@ -107,7 +114,8 @@ Result<Table> open_keys(const Path& file, std::string_view kind) {
   if (top.integer("version", 0, std::numeric_limits<int64_t>::max()) != kFormat) {
     top.reject("version", fmt::format("is not {}, the only one this program reads", kFormat));
   }
-  if (const auto found = top.text("kind"); found && *found != kind) {
+  if (const auto found = top.text("kind");
+      found && *found != kind && !(kind == "admin" && *found == kReadOnly)) {
     top.reject("kind", fmt::format("is {}; give a file of {} keys", toml_string(*found), kind));
   }
   return top;
@@ -118,6 +126,14 @@ Result<Table> open_keys(const Path& file, std::string_view kind) {
 ServerKeys generate_keys() { return {random_u64(), {new_key(1)}, {new_key(1)}, {new_key(1)}}; }
 
 AdminKeys admin_keys_of(const ServerKeys& keys) { return {keys.cluster, keys.admin}; }
+
+AdminKeys read_only_keys_of(const ServerKeys& keys) {
+  return {keys.cluster, mapped(keys.admin, derive_read_only_key), true};
+}
+
+KeyRing listed_ring(const AdminKeys& keys) {
+  return keys.read_only ? flipped(keys.ring) : keys.ring;
+}
 
 HostKeys host_keys_of(const ServerKeys& keys, uint64_t id) {
   HostKeys host{keys.cluster, id};
@@ -144,6 +160,8 @@ Result<ServerKeys> load_server_keys(const Path& file) {
 
 Result<AdminKeys> load_admin_keys(const Path& file) {
   const Table top = TRY(open_keys(file, "admin"));
+  if (top.text("kind") == kReadOnly)
+    return top.finish(AdminKeys{read_id(top, "cluster"), flipped(read_ring(top, kReadOnly)), true});
   return top.finish(AdminKeys{read_id(top, "cluster"), read_ring(top, "admin")});
 }
 
@@ -161,7 +179,8 @@ Result<> write_keys(const Path& file, const ServerKeys& keys, Sync sync) {
 }
 
 Result<> write_keys(const Path& file, const AdminKeys& keys, Sync sync) {
-  return write_secret(file, heading("admin", keys.cluster) + ring_text("admin", keys.ring), sync);
+  const std::string_view kind = keys.read_only ? kReadOnly : "admin";
+  return write_secret(file, heading(kind, keys.cluster) + ring_text(kind, listed_ring(keys)), sync);
 }
 
 Result<> write_keys(const Path& file, const HostKeys& keys, Sync sync) {

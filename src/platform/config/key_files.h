@@ -10,6 +10,9 @@ namespace sc {
 // For a new cluster, with a new id.
 ServerKeys generate_keys();
 AdminKeys admin_keys_of(const ServerKeys& keys);
+AdminKeys read_only_keys_of(const ServerKeys& keys);
+// With the generations that a rotation counts, as files and listings show them.
+KeyRing listed_ring(const AdminKeys& keys);
 HostKeys host_keys_of(const ServerKeys& keys, uint64_t id);
 
 // A rotation is these three steps in order, each loaded by every node before the next is taken.
@@ -25,7 +28,7 @@ Result<ServerKeys> rotated(ServerKeys keys, RotationStep step);
 bool takes_back(const KeyStage& stage, const ServerKeys& before, const ServerKeys& after);
 
 Result<ServerKeys> load_server_keys(const Path& file);
-Result<AdminKeys> load_admin_keys(const Path& file);
+Result<AdminKeys> load_admin_keys(const Path& file);  // or read-only ones
 Result<HostKeys> load_host_keys(const Path& file);
 
 Result<> write_keys(const Path& file, const ServerKeys& keys, Sync sync = Sync::durable);

@@ -78,16 +78,17 @@ Result<> write_site(const Layout& layout, const ServerKeys& keys, const std::str
   return write_config(layout.agent_config(site), config, options.sync);
 }
 
-Result<> write_admin(const Layout& layout, const ServerKeys& keys,
+Result<> write_admin(const Layout& layout, const AdminKeys& keys,
                      const std::vector<Member>& members, const HostNames& names, Sync sync) {
-  AdminConfig config{.keys = layout.admin_keys()};
+  AdminConfig config{.keys = keys.read_only ? layout.read_only_keys() : layout.admin_keys()};
   for (const Member& member : members) config.seeds.push_back(names.text(member, member.address));
   for (const Member& member : members) {
     if (member.wan_address != member.address)
       config.seeds.push_back(names.text(member, member.wan_address));
   }
-  TRY(write_keys(config.keys, admin_keys_of(keys), sync));
-  return write_config(layout.admin_config(), config, sync);
+  TRY(write_keys(config.keys, keys, sync));
+  return write_config(keys.read_only ? layout.read_only_config() : layout.admin_config(), config,
+                      sync);
 }
 
 // Every file is judged before any is written.
@@ -102,8 +103,10 @@ Result<> spread_keys(const Layout& layout, const ServerKeys& before, const Serve
         file.native(),
         cluster == keys.cluster ? "later keys than cluster.keys" : "another cluster's keys");
   };
-  if (const auto old = load_admin_keys(layout.admin_keys()))
-    TRY(check_replaceable(layout.admin_keys(), old->cluster, old->ring));
+  for (const Path& file : {layout.admin_keys(), layout.read_only_keys()}) {
+    if (const auto old = load_admin_keys(file))
+      TRY(check_replaceable(file, old->cluster, listed_ring(*old)));
+  }
   auto servers = files_below(layout.folder() / "servers", "server.keys");
   for (const Path& file : servers) {
     if (const auto old = load_server_keys(file))
@@ -119,6 +122,8 @@ Result<> spread_keys(const Layout& layout, const ServerKeys& before, const Serve
   // First, so that a second try goes on with the same new secrets.
   TRY(write_keys(layout.cluster_keys(), keys));
   TRY(write_keys(layout.admin_keys(), admin_keys_of(keys)));
+  if (present(layout.read_only_keys()))
+    TRY(write_keys(layout.read_only_keys(), read_only_keys_of(keys)));
   for (const Path& file : servers) TRY(write_keys(file, keys));
   for (const auto& [file, id] : host_ids) TRY(write_keys(file, host_keys_of(keys, id)));
   return {};
@@ -198,7 +203,7 @@ Result<> lay_out_cluster(const Layout& layout, const Description& description,
     TRY(write_server(layout, keys, member, members, record, options));
   for (const std::string& site : description.sites)
     TRY(write_site(layout, keys, site, members, options));
-  return write_admin(layout, keys, members, options.host_names, options.sync);
+  return write_admin(layout, admin_keys_of(keys), members, options.host_names, options.sync);
 }
 
 Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
@@ -218,6 +223,13 @@ Result<> lay_out_site(const Layout& layout, const std::string& site,
   TRY(check_absent({layout.host_keys(site), layout.agent_config(site)}, "choose another name"));
   const ServerKeys keys = TRY(load_server_keys(layout.cluster_keys()));
   return write_site(layout, keys, site, members, options);
+}
+
+Result<> lay_out_read_only(const Layout& layout, const std::vector<Member>& members) {
+  const Fd only_writer = TRY(lock(layout));
+  const ServerKeys keys = TRY(load_server_keys(layout.cluster_keys()));
+  return write_admin(layout, read_only_keys_of(keys), members, host_names_in(layout),
+                     Sync::durable);
 }
 
 std::vector<Path> keys_of_outsiders(const Layout& layout, const std::vector<Member>& members) {

@@ -24,6 +24,8 @@ class Layout {
   Path cluster_keys() const { return folder_ / "cluster.keys"; }  // all others come from these
   Path admin_config() const { return folder_ / "admin.toml"; }
   Path admin_keys() const { return folder_ / "admin.keys"; }
+  Path read_only_config() const { return folder_ / "read-only.toml"; }
+  Path read_only_keys() const { return folder_ / "read-only.keys"; }
   // The first servers' `state` file, once one of them has left.
   Path founding_record() const { return folder_ / "state-from-init"; }
   Path server_folder(std::string_view name) const { return folder_ / "servers" / file_name(name); }
@@ -71,6 +73,9 @@ Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
 // Writes an agent configuration, with a new host key, for one more site.
 Result<> lay_out_site(const Layout& layout, const std::string& site,
                       const std::vector<Member>& members, LayoutOptions options = {});
+
+// Writes a configuration and a key for commands that only look, or renews them.
+Result<> lay_out_read_only(const Layout& layout, const std::vector<Member>& members);
 
 // The key files here of servers that are not among `members`.
 std::vector<Path> keys_of_outsiders(const Layout& layout, const std::vector<Member>& members);

@@ -7,6 +7,7 @@
 namespace sc {
 namespace {
 
+constexpr Duration kLongestHostExpiry = 10 * 365 * 24h;
 constexpr int64_t kMostReplyThreads = 256;
 
 Seeds read_seeds(const Table& top, bool required) {
@@ -83,6 +84,8 @@ Result<ServerConfig> load_server_config(const Path& file) {
   config.data_dir = top.path("data_dir").value_or(config.data_dir);
   config.note_dir = top.path("note_dir").value_or(config.note_dir);
   config.reply_threads = top.integer("reply_threads", 0, kMostReplyThreads).value_or(0);
+  if (const auto seconds = top.integer("host_expiry_s", 0, kLongestHostExpiry / 1s))
+    config.host_expiry = *seconds * 1s;
   config.xdp_interface = top.text("xdp_interface").value_or("");
   config.http = read_address(top, "http");
   config.vmclock = read_vmclock(top);
@@ -144,6 +147,8 @@ Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
   out.path("data_dir", config.data_dir);
   out.path("note_dir", config.note_dir);
   if (config.reply_threads != 0) out.raw("reply_threads", std::to_string(config.reply_threads));
+  if (config.host_expiry != ServerConfig{}.host_expiry)
+    out.raw("host_expiry_s", std::to_string(config.host_expiry / 1s));
   if (!config.xdp_interface.empty()) out.text("xdp_interface", config.xdp_interface);
   out.address("http", config.http);
   if (!config.vmclock.empty()) out.text("vmclock", config.vmclock);

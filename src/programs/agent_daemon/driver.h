@@ -41,6 +41,9 @@ class AgentDriver {
   // Without stamps it is always zero, since the nap would count as round trip.
   Duration nap() const { return nap_; }
 
+  // The last call: tells the servers that this agent is stopped on purpose. It awaits no reply.
+  void say_goodbye();
+
   // Called with each report that goes on the page.
   std::function<void(const AgentReport&)> on_report;
 

@@ -36,8 +36,8 @@ Usage: spanclock-agent [OPTIONS]
   --version
   --help
 
-SIGHUP reloads the keys, the seeds and poll_ms. SIGINT and SIGTERM stop the agent; readers then go
-on from the page, widening, until the refusal limit.
+SIGHUP reloads the keys, the seeds and poll_ms. SIGINT and SIGTERM stop the agent, which tells the
+servers that this host has left. Readers go on from the page, widening, until the refusal limit.
 Exit status: 0 stopped by a signal, 1 could not start, 2 bad usage or configuration.
 )";
 
@@ -207,6 +207,7 @@ int run(int argc, char** argv) {
   notify_systemd("READY=1");
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   serve(**driver, signals, *options);
+  (*driver)->say_goodbye();
   return 0;
 }
 

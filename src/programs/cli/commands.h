@@ -228,6 +228,7 @@ void run_hold_ports(const HoldPortsOptions& options);
 void run_init(const InitOptions& options);
 void run_cluster_up(const ClusterUpOptions& options);
 void run_key_issue(const KeyOptions& options);
+void run_key_read_only(const KeyOptions& options);
 void run_key_rotate(const KeyOptions& options);
 void run_key_list(const KeyOptions& options);
 

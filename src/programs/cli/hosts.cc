@@ -29,30 +29,31 @@ std::string hosts_text(const Census& census, const ClusterView& view) {
       {"HOST", "SITE", "ADDRESS", "HALF-WIDTH", "OSCILLATOR", "HEARD", "VERSION", "KEY", "STATE"}};
   for (const auto& host : census.hosts) {
     const auto half_width = half_width_of(host, view);
-    const auto troubles = host.verdict.troubles.names();
     rows.push_back({host.last.card.name, host.last.card.site, host.last.from.text(),
                     half_width ? duration_text(*half_width) : "no time",
                     rate_text(host.last.rate.to_servers), duration_text(host.verdict.age) + " ago",
                     host.last.card.version, std::to_string(host.last.key),
-                    troubles.empty() ? "ok" : fmt::format("{}", fmt::join(troubles, ", "))});
+                    fmt::format("{}", fmt::join(states_of(host), ", "))});
   }
   return table_text(rows);
+}
+
+bool lists(const Census& census, const std::string& name) {
+  return std::ranges::any_of(census.hosts,
+                             [&](const HostRecord& host) { return host.last.card.name == name; });
 }
 
 // Leaves in `census` only the hosts that were forgotten.
 void forget(const HostsOptions& options, const CensusTarget& target, Census& census) {
   std::erase_if(census.hosts, [&](const HostRecord& host) {
-    const Troubles& troubles = host.verdict.troubles;
-    return options.forget_silent
-               ? !troubles.has(Trouble::silent)
-               : !troubles.forgettable() || !has(options.forget, host.last.card.name);
+    return options.forget_silent ? !host.verdict.troubles.has(Trouble::silent)
+                                 : !host.forgettable() || !has(options.forget, host.last.card.name);
   });
-  const auto names = mapped(census.hosts, [](const auto& host) { return host.last.card.name; });
   for (const std::string& name : options.forget) {
-    if (has(names, name)) continue;
+    if (lists(census, name)) continue;
     stop(ExitCode::failed,
-         "no silent host is named '{}', so nothing was forgotten; a host is silent 20 s after its "
-         "agent stops",
+         "no silent host is named '{}', so nothing was forgotten; a host can be forgotten once "
+         "its agent has been stopped, or 20 s after that has died",
          name);
   }
   const auto ids = mapped(census.hosts, [](const auto& host) { return host.last.card.id; });
@@ -69,7 +70,11 @@ void run_hosts(const HostsOptions& options) {
   if (!forgetting) session.only_read();
   const ClusterView view = session.achieve(Look{});
   const CensusTarget target = session.census_target(view);
+  if (forgetting && target.keys.read_only) stop(ExitCode::failed, "{}", kKeyIsReadOnly);
   Census census = or_stop(take_census(target, options.all), own_failure());
+  // A host that has left is in no trouble, and only the full list has it.
+  if (!std::ranges::all_of(options.forget, [&](const auto& name) { return lists(census, name); }))
+    census = or_stop(take_census(target, /*all=*/true), own_failure());
   const bool cut_short = !census.unanswered.empty();
   const auto lost = lost_sites(census, view.roster);
   for (const Member& member : view.silent()) census.unanswered.push_back(member.name);

@@ -44,7 +44,7 @@ std::vector<std::string> laggards(const Session& session, const ClusterView& vie
       names.push_back(fmt::format("host {:?} (duplicate)", host.last.card.name));
       continue;
     }
-    if (ready(host.last.key, host.last.card.newest_key)) continue;
+    if (host.has_left() || ready(host.last.key, host.last.card.newest_key)) continue;
     names.push_back(fmt::format("host {:?}{}", host.last.card.name,
                                 host.verdict.troubles.has(Trouble::silent) ? " (silent)" : ""));
   }

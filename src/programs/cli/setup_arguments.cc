@@ -77,6 +77,11 @@ void add_key(CLI::App& app) {
   issue.add_option("name", issued.name, "Names the folder DIR/hosts/NAME")->required();
   issue.add_option("--site", issued.site, "The hosts' site [NAME]");
 
+  add_key_verb(family, run_key_read_only,
+               {kInFamily, "read-only", "Write a key and a configuration that can change nothing",
+                "Give DIR/read-only.toml as --config to `status`, `hosts`, `member list`,\n"
+                "`member wait-to-stop` and `settings show`."});
+
   auto [rotate, rotated] = add_key_verb(
       family, run_key_rotate,
       {kInFamily, "rotate", "Take one step of replacing every key",

@@ -27,7 +27,7 @@ Result<> ControlPort::favour(const std::vector<Member>& members, SiteId site,
   sources.reserve(members.size());
   for (const Member& member : members) sources.push_back(member.address_from(site).control());
   KeyRing ring = keys.server;
-  ring.insert(ring.end(), keys.admin.begin(), keys.admin.end());
+  std::ranges::copy(command_keys(keys), std::back_inserter(ring));
   return sort_into_lanes(lanes_, cluster_, sources, ring);
 }
 

@@ -22,9 +22,11 @@ bool FleetThread::Inlet::put(Sighting sighting) {
 }
 
 FleetThread::FleetThread(ServerId self, const std::shared_ptr<const ServerKeys>& keys,
-                         const UdpSocket& socket, size_t inlets, bool restarted)
+                         const UdpSocket& socket, size_t inlets, bool restarted,
+                         Duration host_expiry)
     : socket_(&socket), table_(self, std::string(version()), *keys) {
   table_.begin(steady_now() + (restarted ? kCardPeriod + 1s : 0s), random_u64());
+  table_.set_expiry(host_expiry);
   keys_.put(keys);
   while (inlets_.size() < inlets) inlets_.emplace_back(waker_);
   thread_ = std::thread([this] { run(); });

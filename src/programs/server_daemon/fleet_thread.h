@@ -35,7 +35,7 @@ class FleetThread {
   // Replies leave through `socket`, which must outlive this. Hosts can't tell that a process has
   // `restarted` within one boot, and send it their cards only when those are due.
   FleetThread(ServerId self, const std::shared_ptr<const ServerKeys>& keys, const UdpSocket& socket,
-              size_t inlets, bool restarted);
+              size_t inlets, bool restarted, Duration host_expiry);
   FleetThread(const FleetThread&) = delete;
   FleetThread& operator=(const FleetThread&) = delete;
   ~FleetThread();

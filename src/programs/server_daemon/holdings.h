@@ -26,6 +26,7 @@ struct Holdings {
   SeedList seeds;
   std::optional<ChronyClient> chrony;
   Path utc_log_dir;
+  Duration host_expiry;
 
   size_t reply_threads() const { return host_sockets.size() / 2; }
 };

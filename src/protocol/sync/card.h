@@ -46,6 +46,8 @@ struct HostCard {
   // What `half_width` has grown to when the first of its scopes reaches its expected half-width.
   Duration expected{};          // 0: kPromisedHalfWidth
   bool bad_oscillator = false;  // it is out of bound
+  // A goodbye: the agent is being stopped on purpose. The host's programs may still read.
+  bool leaving = false;
 
   static constexpr size_t kLongestVersion = 15;
 
@@ -55,7 +57,7 @@ struct HostCard {
   bool operator==(const HostCard&) const = default;
   void fields(auto& visit) {
     visit(id, name, site, version, newest_key, poll_ms, syncing, wide, doubtful,
-          later(run, serial, half_width, missed, expected, bad_oscillator));
+          later(run, serial, half_width, missed, expected, bad_oscillator, leaving));
   }
   bool valid() const {
     return name.size() <= kLongestName && site.size() <= kLongestName &&

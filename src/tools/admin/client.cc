@@ -90,6 +90,8 @@ Result<AdminTarget> load_admin_target(
 }
 
 AdminResult AdminClient::run(Goal goal, Duration timeout) {
+  if (target_.keys.read_only && !std::holds_alternative<Look>(goal))
+    return tl::unexpected(AdminError{AdminError::Kind::refused, kKeyIsReadOnly});
   auto socket = std::exchange(socket_, nullptr);
   if (!socket) {
     auto opened = CommandSocket::open();

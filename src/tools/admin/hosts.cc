@@ -47,10 +47,15 @@ std::optional<Duration> half_width_of(const HostRecord& host, const ClusterView&
   const auto& last = host.last.half_width;
   const Troubles& troubles = host.verdict.troubles;
   const bool aged =
-      troubles.has(Trouble::silent) ||
+      host.has_left() || troubles.has(Trouble::silent) ||
       (troubles.has(Trouble::wide) && last < host.last.card.limit() && !host.last.card.wide);
   if (!last || !aged) return last;
   return *last + std::chrono::ceil<Duration>(host.verdict.age * (view.drift_bound_ppm() / 1e6));
+}
+
+std::vector<std::string_view> states_of(const HostRecord& host) {
+  if (host.verdict.troubles.any()) return host.verdict.troubles.names();
+  return {host.has_left() ? "left" : "ok"};
 }
 
 std::vector<std::string> lost_sites(const Census& census, const Roster& roster) {
@@ -102,7 +107,8 @@ std::vector<std::string> census_warnings(const Census& census, const Roster& ros
   }
   if (!census.full.empty()) {
     warnings.push_back(fmt::format(
-        "no room for more hosts at {}; forget retired ones with `spanclock hosts --forget`",
+        "no room for more hosts at {}; lower their `host_expiry_s`, or run `spanclock hosts "
+        "--forget-silent`",
         fmt::join(census.full, ", ")));
   }
   return warnings;
@@ -148,13 +154,12 @@ std::vector<std::string> host_warnings(const Census& census, const ClusterView& 
 
 Json host_json(const HostRecord& host, const ClusterView& view) {
   const HostCard& card = host.last.card;
-  const auto troubles = host.verdict.troubles.names();
   return {{"name", card.name},
           {"site", card.site},
           {"address", host.last.from.text()},
           {"half_width_ns", ns_or_null(half_width_of(host, view))},
-          {"state", troubles.empty() ? "ok" : troubles.front()},
-          {"troubles", troubles},
+          {"state", states_of(host).front()},
+          {"troubles", host.verdict.troubles.names()},
           {"oscillator",
            {{"against_servers", rate_json(host.last.rate.to_servers)},
             {"out_of_bound", card.bad_oscillator}}},

@@ -14,6 +14,8 @@ CensusTarget census_target(const ClusterView& view, const AdminClient& client, D
 
 // A silent host's has grown at the drift bound since its last card. Absent: it held no span.
 std::optional<Duration> half_width_of(const HostRecord& host, const ClusterView& view);
+// Its troubles, the gravest first, or else "left" or "ok".
+std::vector<std::string_view> states_of(const HostRecord& host);
 
 struct SiteHosts {
   std::string name;

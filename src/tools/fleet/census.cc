@@ -40,7 +40,7 @@ std::vector<std::string> unanswered(const FleetCaller& caller, const CensusTarge
 std::vector<std::vector<uint64_t>> in_requests(std::span<const uint64_t> hosts) {
   std::vector<std::vector<uint64_t>> parts;
   while (!hosts.empty()) {
-    const auto some = hosts.first(std::min(hosts.size(), kMostAskedHosts));
+    const auto some = hosts.first(std::min(hosts.size(), kUsualAskedHosts));
     hosts = hosts.subspan(some.size());
     parts.emplace_back(some.begin(), some.end());
   }
@@ -75,7 +75,7 @@ class CensusTaker {
     }
     caller_.run();
     cross_check_troubles();
-    forget_where_hosts_have_left();
+    forget_where_hosts_have_moved();
     return finish();
   }
 
@@ -88,6 +88,10 @@ class CensusTaker {
     Duration silent_for = Duration::max();  // the least, among those
     Troubles anywhere;
     Time retired = Time::min();
+    std::vector<uint16_t> goodbyes;  // the runs of its agent that have said one
+
+    // Whatever a server says that missed the goodbye.
+    bool has_left() const { return has(goodbyes, record.last.card.run); }
 
     // Only servers that missed the operator's command still list it.
     bool is_retired() const {
@@ -153,6 +157,7 @@ class CensusTaker {
       auto& [records, next] = std::get<HostPage>(answer);
       for (HostRecord& record : records) {
         Host& host = hosts_[record.last.card.id];
+        if (record.has_left()) host.goodbyes.push_back(record.last.card.run);
         if (host.hear(server, record.verdict, received)) host.record.last = std::move(record.last);
       }
       if (!next || *next <= range.first || *next > range.last) return;
@@ -171,6 +176,9 @@ class CensusTaker {
       for (size_t n = 0; n < std::min(ids.size(), verdicts.hosts.size()); ++n) {
         if (const auto& verdict = verdicts.hosts[n])
           hosts_.at(ids[n]).hear(server, *verdict, received);
+      }
+      for (const auto& [index, run] : verdicts.goodbyes) {
+        if (index < ids.size()) hosts_.at(ids[index]).goodbyes.push_back(run);
       }
       for (const auto& [index, ago] : verdicts.retired) {
         if (index >= ids.size()) continue;
@@ -194,11 +202,11 @@ class CensusTaker {
 
   // A host has left a server only if another has heard it much later. A dead one falls silent at
   // each of its servers at another moment, and must stay on all their lists.
-  void forget_where_hosts_have_left() {
+  void forget_where_hosts_have_moved() {
     std::vector<std::vector<uint64_t>> left(target_->servers.size());
     for (const auto& [id, host] : hosts_) {
       const bool moved = !host.record.verdict.troubles.has(Trouble::silent) &&
-                         !host.anywhere.has(Trouble::duplicate) &&
+                         host.goodbyes.empty() && !host.anywhere.has(Trouble::duplicate) &&
                          host.record.verdict.age <= host.silent_for / 2;
       if (!moved && !host.is_retired()) continue;
       for (size_t server = 0; server < left.size(); ++server) {
@@ -222,7 +230,9 @@ class CensusTaker {
     for (auto& [id, host] : hosts_) {
       if (host.is_retired()) continue;
       Troubles& troubles = host.record.verdict.troubles;
-      troubles.take(host.anywhere, kByAnyServer);
+      host.record.last.card.leaving = host.has_left();
+      if (host.has_left()) troubles = {};
+      troubles.take(host.anywhere, host.has_left() ? Troubles{Trouble::duplicate} : kByAnyServer);
       if (all_ || troubles.any()) census_.hosts.push_back(std::move(host.record));
     }
     std::ranges::sort(census_.hosts, {}, [](const HostRecord& host) {

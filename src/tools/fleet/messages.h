@@ -48,7 +48,7 @@ class Troubles {
   bool acute() const {
     return (bits_ & (bit(Trouble::doubtful) - 1)) != 0 || has(Trouble::duplicate);
   }
-  // These last until an operator has the host forgotten.
+  // These last until the host expires, or an operator has it forgotten.
   bool forgettable() const { return has(Trouble::silent) || has(Trouble::duplicate); }
   // The gravest first.
   std::vector<std::string_view> names() const {
@@ -80,6 +80,10 @@ struct HostRecord {
   Sighting last;
   HostVerdict verdict;
 
+  // Its agent said goodbye, which is no trouble.
+  bool has_left() const { return last.card.leaving; }
+  bool forgettable() const { return has_left() || verdict.troubles.forgettable(); }
+
   void fields(auto& visit) {
     visit(last.card, last.site, last.key, last.half_width, last.from, verdict, later(last.rate));
   }
@@ -102,6 +106,8 @@ struct HostPage {
 };
 
 inline constexpr size_t kMostAskedHosts = 64;
+// An answer for more has no room for goodbyes. Commands of 0.6.0 ask for more, and read none.
+inline constexpr size_t kUsualAskedHosts = 48;
 
 // Answered with `Verdicts`, in the same order.
 struct AskVerdicts {
@@ -130,11 +136,19 @@ struct Verdicts {
     void fields(auto& visit) { visit(index, ago); }
   };
 
-  std::vector<std::optional<HostVerdict>> hosts;  // absent: not known here
-  uint64_t ticket = 0;
-  std::vector<Retired> retired;  // of those that have no verdict
+  struct Goodbye {
+    uint8_t index = 0;  // likewise
+    uint16_t run = 0;   // of the agent that said it
 
-  void fields(auto& visit) { visit(hosts, later(ticket, retired)); }
+    void fields(auto& visit) { visit(index, run); }
+  };
+
+  std::vector<std::optional<HostVerdict>> hosts;  // absent: not known here
+  uint64_t ticket = 0;                            // 0 for a read-only key, which can forget nothing
+  std::vector<Retired> retired;                   // of those that have no verdict
+  std::vector<Goodbye> goodbyes;
+
+  void fields(auto& visit) { visit(hosts, later(ticket, retired, goodbyes)); }
 };
 
 // Answered with `Spreads`.

@@ -81,6 +81,11 @@ bool HostTable::Entry::note_run(const Sighting& sighting, Duration now) {
 
 void HostTable::add(Sighting sighting, Duration now) {
   const uint64_t id = sighting.card.id;
+  if (sighting.card.leaving) {
+    // A goodbye that is late or replayed must not hide the death of a later run.
+    const auto host = hosts_.find(id);
+    if (host == hosts_.end() || host->second.last.card.run != sighting.card.run) return;
+  }
   if (hosts_.size() >= capacity_ && !hosts_.contains(id)) {
     turned_away_ = now;
     return;
@@ -106,11 +111,30 @@ void HostTable::sort_ids() {
   sorted_ids_ = ids_.size();
 }
 
+void HostTable::drop_lingering_ids() {
+  if (ids_.size() <= 2 * hosts_.size()) return;
+  sort_ids();
+  std::erase_if(ids_, [this](uint64_t id) { return !hosts_.contains(id); });
+  sorted_ids_ = ids_.size();
+}
+
+bool HostTable::has_expired(const Entry& entry, Duration now) const {
+  // A goodbye outlasts the silence at a server that missed it, and heard a card just as late.
+  const Duration longer = entry.last.card.leaving ? kCardPeriod : 0ns;
+  return silent(entry.last.card, now - entry.heard - expiry_ - longer);
+}
+
+HostTable::Entry* HostTable::find(uint64_t id, Duration now) {
+  const auto host = hosts_.find(id);
+  return host == hosts_.end() || has_expired(host->second, now) ? nullptr : &host->second;
+}
+
 HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
   const HostCard& card = entry.last.card;
   HostVerdict verdict{now - entry.heard};
   Troubles& troubles = verdict.troubles;
   troubles.add(Trouble::duplicate, entry.duplicate);
+  if (card.leaving) return verdict;
   if (silent(card, verdict.age)) {
     troubles.add(Trouble::silent);
     return verdict;
@@ -135,16 +159,16 @@ HostPage HostTable::answer_to(const AskHosts& ask, Duration now) {
   size_t scanned = 0;
   for (auto id = std::ranges::lower_bound(ids_, ask.first); id != ids_.end() && *id <= ask.last;
        ++id) {
-    const auto host = hosts_.find(*id);
-    if (host == hosts_.end()) continue;
-    const HostVerdict verdict = judge(host->second, now);
+    const Entry* host = find(*id, now);
+    if (host == nullptr) continue;
+    const HostVerdict verdict = judge(*host, now);
     std::optional<HostRecord> record;
     if (ask.all || verdict.troubles.any()) {
-      record = {host->second.last, verdict};
+      record = {host->last, verdict};
       bytes += encode(*record).size();
     }
     if (bytes > kPageBytes || ++scanned > kMostScanned) {
-      page.next = host->first;
+      page.next = *id;
       break;
     }
     if (record) page.hosts.push_back(std::move(*record));
@@ -163,24 +187,23 @@ Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
   Verdicts verdicts{.ticket = salt_ + static_cast<uint64_t>(now.count())};
   const bool forget = ask.forget && ask.is_valid_at(verdicts.ticket);
   for (const uint64_t id : ask.hosts) {
+    const auto index = static_cast<uint8_t>(verdicts.hosts.size());
     auto& verdict = verdicts.hosts.emplace_back();
-    const auto host = hosts_.find(id);
     if (const auto retired = retired_.find(id); retired != retired_.end())
-      verdicts.retired.push_back(
-          {static_cast<uint8_t>(verdicts.hosts.size() - 1), now - retired->second});
-    if (host == hosts_.end()) continue;
-    verdict = judge(host->second, now);
+      verdicts.retired.push_back({index, now - retired->second});
+    Entry* host = find(id, now);
+    if (host == nullptr) continue;
+    verdict = judge(*host, now);
+    const HostCard& card = host->last.card;
+    if (card.leaving && ask.hosts.size() <= kUsualAskedHosts)
+      verdicts.goodbyes.push_back({index, card.run});
     if (!forget) continue;
     // This server may have heard a twin that is now gone, and have yet to hear the survivor again.
-    for (Run& run : host->second.runs) run.heard.reset();
-    if (verdict->troubles.forgettable()) hosts_.erase(host);
+    for (Run& run : host->runs) run.heard.reset();
+    if (verdict->troubles.forgettable() || (card.leaving && ask.retire)) hosts_.erase(id);
   }
   if (forget && ask.retire) note_retired(ask.hosts, now);
-  if (ids_.size() > 2 * hosts_.size()) {
-    sort_ids();
-    std::erase_if(ids_, [this](uint64_t id) { return !hosts_.contains(id); });
-    sorted_ids_ = ids_.size();
-  }
+  drop_lingering_ids();
   return verdicts;
 }
 
@@ -198,22 +221,37 @@ Spreads HostTable::answer_to(const AskSpreads& ask, Duration now) const {
 }
 
 std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
-  const auto opened = open_sealed(packet, Channel::fleet_request, keys_.cluster, keys_.admin);
-  const auto request = opened ? decode<FleetRequest>(opened->body) : std::nullopt;
+  const KeyRing ring = command_keys(keys_);
+  const auto opened = open_sealed(packet, Channel::fleet_request, keys_.cluster, ring);
+  auto request = opened ? decode<FleetRequest>(opened->body) : std::nullopt;
   if (!opened || !request || request->server != self_) return std::nullopt;
+  const bool read_only = is_read_only(opened->key->generation, keys_);
+  if (auto* ask = std::get_if<AskVerdicts>(&request->ask); ask != nullptr && read_only)
+    ask->forget = false;
   FleetReply reply{request->nonce};
   std::visit([&](const auto& ask) { reply.answer = answer_to(ask, now); }, request->ask);
+  if (auto* verdicts = std::get_if<Verdicts>(&reply.answer); verdicts != nullptr && read_only)
+    verdicts->ticket = 0;
   return seal(Channel::fleet_reply, keys_.cluster, *opened->key, encode(reply));
 }
 
 void HostTable::measure(Duration now) {
+  std::erase_if(hosts_, [&](const auto& host) {
+    if (!has_expired(host.second, now)) return false;
+    slowest_expired_poll_ =
+        std::max<Duration>(slowest_expired_poll_, host.second.last.card.poll_ms * 1ms);
+    return true;
+  });
+  drop_lingering_ids();
+
   std::map<SiteId, std::vector<uint32_t>> widths;
-  slowest_poll_ = 0ns;
+  slowest_poll_ = slowest_expired_poll_;
   uint64_t missing = 0;
   FleetRates rates;
   for (const auto& [id, entry] : hosts_) {
     const Sighting& last = entry.last;
     slowest_poll_ = std::max<Duration>(slowest_poll_, last.card.poll_ms * 1ms);
+    if (last.card.leaving) continue;
     // A host with none to spare sends its cards here without a break.
     if (last.card.missed != 0 && now - entry.heard <= kCardPeriod + last.card.poll_ms * 1ms)
       missing = id;

@@ -29,6 +29,8 @@ class HostTable {
     salt_ = salt;
   }
   void set_keys(ServerKeys keys) { keys_ = std::move(keys); }
+  // How long a host stays listed once it has fallen silent, or would have but for its goodbye.
+  void set_expiry(Duration expiry) { expiry_ = expiry; }
 
   // Once the table is full, a new host is turned away. A silent one is never dropped to make room.
   void add(Sighting sighting, Duration now);
@@ -37,9 +39,11 @@ class HostTable {
   // The reply to an authentic request, or else nothing.
   std::optional<Bytes> respond(ByteView packet, Duration now);
 
-  // Goes over all hosts, to have the answer to `AskSpreads` ready.
+  // Goes over all hosts, to drop those that have expired, and to have the answer to `AskSpreads`
+  // ready.
   void measure(Duration now);
-  // It falls only as it is measured. Silent hosts count too, since they may still read.
+  // It falls only as it is measured. `recover` waits for so slow a host to ask again. So hosts that
+  // are silent, have left or have expired count too, since they may still read.
   Duration slowest_poll() const { return slowest_poll_; }
 
  private:
@@ -62,6 +66,10 @@ class HostTable {
   };
 
   void sort_ids();
+  void drop_lingering_ids();
+  bool has_expired(const Entry& entry, Duration now) const;
+  // Null if the host is unknown, or has expired.
+  Entry* find(uint64_t id, Duration now);
   void note_retired(const std::vector<uint64_t>& hosts, Duration now);
   HostVerdict judge(const Entry& entry, Duration now) const;
   HostPage answer_to(const AskHosts& ask, Duration now);
@@ -82,6 +90,8 @@ class HostTable {
   std::optional<Duration> turned_away_;
   Spreads spreads_;  // with all sites, in the order of their ids
   Duration slowest_poll_{};
+  Duration slowest_expired_poll_{};
+  Duration expiry_ = kLargestDuration;
   Duration listens_from_{};
   uint64_t salt_ = 0;
 };
