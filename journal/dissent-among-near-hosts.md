@@ -28,7 +28,7 @@ With 99 hosts in each of two sites, the first form was still 3.6 ms out of order
 Their silence had counted as there being no far hosts.
 
 Keeping the far sample for later counts mended three servers a site, but not eight: a server that is no anchor never hears far hosts. So now a server that began without time takes its own span for the far hosts' vote,
-and the near hosts for a minority. It does that unless the first server of another site to reply still had the time.
+and the near hosts for a minority. It did that unless the first server of another site to reply still had the time. Servers now [tell each other of a vote](bugs/handbacks/late-site-believes-its-near-hosts.md) instead.
 
 ## Challenging both sides
 
@@ -48,6 +48,7 @@ Our first form did that for a lone dissenter too. One seed in 1,200 of the swarm
 If it was the one sound host, the others stay wrong until drift covers that, and [their margins](margins-for-silences.md) cover their stamps.
 
 The same width is paid if one or two hosts jump and all others are sound. It takes a reboot of all servers, hosts in other sites, and an error that those can't show.
+Swarm seeds 831000112 and 831001572 fail by that width, and pass on 0.6.0. In the second, one near host of five jumps 25 ms, and its site starts at 15 ms and not 7.7. The servers would hear the same had the other four jumped back.
 
 ## What can't be decided
 
@@ -57,7 +58,7 @@ Covering the first leaves every site as wide as its far hosts after every reboot
 **The shift is within drift.** In one run six hosts lose 0.2 ms for each second of the outage. In the other their oscillators are at one bound, and the seventh's at the other. To cover it is the third row above.
 
 **Another site's servers kept the time.** Their hosts then don't ask, so the near hosts are all that is heard. Nine of twelve that lose 20 ms look like three that gain it.
-`three_wrong_hosts_of_twelve_stay_wrong` requires a narrow site in the second run, so the majority wins. The same holds if one site's servers come back well after the others'.
+`three_wrong_hosts_of_twelve_stay_wrong` requires a narrow site in the second run, so the majority wins.
 
 In the first and the last, most of the hosts that could show the error are wrong alike, which the assumptions already name.
 
@@ -66,5 +67,5 @@ In the first and the last, most of the hosts that could show the error are wrong
 - **No sound near host** stands: the servers get the same packets in both runs.
 - **The shift within drift** stands as a price. The third row of the first table is safe in both runs.
 - **Another site's servers kept the time** stands as a price. But **one site's servers coming back late** can be decided. The earlier servers know that their time came from a vote, and could say so in their replies to peers.
-  That needs a new field, and was not built. It made [4 of 300 simulated reboots](bugs/handbacks/challenge-silences-the-dissenter.md) wrong, all within the assumption that 0.6.0 had.
+  [That is now built](bugs/handbacks/late-site-believes-its-near-hosts.md).
 - **Three hosts that jump as the servers' wall clocks step** can be covered only by challenging all hosts after every true freeze, and leaving them as wide as the step. With the widths that the cases of freezes require, it stands.

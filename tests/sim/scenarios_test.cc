@@ -143,6 +143,34 @@ fault = [{}, {{ at_s = 2.3, do = "jump", target = "nodes:h1,h2,h3", clock = "all
   }
 }
 
+// All servers reboot, and most hosts of site a jump alike. Sound ones there are challenged.
+TEST(Scenarios, NearHostsThatJumpedAlikeLoseWheneverTheirServersReturn) {
+  constexpr const char* kNine = R"(target = "nodes:h1,h2,h3,h4,h5,h6,h7,h8,h9", by_ms = -7)";
+  constexpr const char* kThree = R"(target = "nodes:h1,h2,h3", by_ms = 3)";
+  for (const auto& [hosts, jump, down_s] : {std::tuple{12, kNine, 4}, std::tuple{4, kThree, 2}}) {
+    auto scenario = parse_scenario(fmt::format(R"(
+duration_s = {}
+settings = {{ feature_level = 4 }}
+site = [{{ name = "a", servers = 3, hosts = {} }}, {{ name = "b", servers = 3, hosts = {} }}]
+link = [{{ between = ["a", "b"], delay_ms = 8 }}]
+load = {{ stamps_per_s = 200, scopes = true }}
+fault = [
+  {{ at_s = 2, do = "kill", target = "servers:100%@b", reboot = true, for_s = 0.5 }},
+  {{ at_s = 2, do = "kill", target = "servers:100%@a", reboot = true, for_s = {} }},
+  {{ at_s = 2.3, do = "jump", clock = "all", {} }},
+])",
+                                               down_s + 7, hosts, hosts + 6, down_s, jump),
+                                   "late-site.toml");
+    ASSERT_TRUE(scenario) << scenario.error();
+    for (scenario->seed = 1; scenario->seed <= 3; ++scenario->seed) {
+      EXPECT_THAT(simulate(*scenario).failures,
+                  testing::Each(testing::AnyOf(StartsWith("growth_violations"),
+                                               StartsWith("a sound host reported"))))
+          << hosts << " hosts";
+    }
+  }
+}
+
 // The leeway passes these whether or not the servers wait, so this says that they must.
 TEST(Scenarios, ServersWaitWhereTooFewHostsHaveTheTime) {
   for (const char* name :

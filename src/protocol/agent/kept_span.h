@@ -37,8 +37,9 @@ struct KeptSpan {
   // When news last tested both edges, by bettering or matching them.
   LocalTime tested() const;
   std::optional<SpanTest> test() const;
-  // What a server is handed back, which is of the host's own site if `home`.
-  const std::optional<Estimate>& vote(bool home) const;
+  // What a server is handed back, which is of the host's own site if `home`. A challenged span
+  // stands even before this scope has another, if the server can weigh it by the cluster's.
+  const std::optional<Estimate>& vote(bool home, bool reads_cluster) const;
   // The counter may have stood still for so long.
   void raise(Duration lost);
   // Before news is taken, which is from another site if `away`. `needed` is when a server last

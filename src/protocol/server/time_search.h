@@ -33,11 +33,13 @@ class TimeSearch {
   void add_peer(Scope scope, const Era& era, const Estimate& time, bool near) {
     ahead_.add_peer(scope, era, time, near);
   }
-  // For a reply from a server of another site.
-  void note_peer(ServerId peer, const Link& exchange, const Rates& rates, bool has_time) {
+  void add_exchange(ServerId peer, const Link& exchange, const Rates& rates) {
     ahead_.add_exchange(peer, exchange, rates);
-    if (!time_was_kept_) time_was_kept_ = has_time;
   }
+  // The time since any server last took its first span from a vote, while a host's span from before
+  // that may still be readable. Servers pass this on, since their own spans then rest on that vote.
+  std::optional<Duration> voted_ago(const TimeState& state, LocalTime now) const;
+  void note_vote(LocalTime at) { voted_ = std::max(voted_, std::optional{at}); }
   PerScope<Challenge> challenges(LocalTime now) const;
   void on_pause(Duration length, LocalTime now) {
     handbacks_.on_pause(length, now);
@@ -56,8 +58,7 @@ class TimeSearch {
   LocalTime since_;        // the search's time counts from here
   PerScope<bool> parted_;  // until the span is healthy again
   bool answered_ = false;  // a vote of the hosts has given a span
-  bool began_without_time_ = false;
-  std::optional<bool> time_was_kept_;  // by the first server of another site to reply
+  std::optional<LocalTime> voted_;
   Handbacks handbacks_;
   HostsAhead ahead_;
   PerScope<std::optional<Challenge>> contests_;  // that votes have left
