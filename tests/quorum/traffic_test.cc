@@ -153,6 +153,58 @@ TEST(Traffic, NoServerSendsALargePayloadMoreThanAFewTimes) {
   EXPECT_TRUE(all_hold_a_recent_payload(world));
 }
 
+// Most servers are near the steerer. A round trip to the last site outlasts three heartbeats.
+class FarSite : public testing::Test {
+ protected:
+  FarSite() {
+    world_.delay = [](Index from, Index to) { return (from < 32) == (to < 32) ? 100us : 100ms; };
+    world_.history.padding = kLargeFrame;
+    world_.run(1s);
+  }
+
+  // From now on, of that kind, to or from the last server.
+  template <class T>
+  void count_into(size_t& count) {
+    world_.passes = [&count](const Packet& packet) {
+      count += (packet.from == 39 || packet.to == 39) && packet.as<T>() ? 1 : 0;
+      return true;
+    };
+  }
+
+  Story world_{{.members = 40, .sites = 5}};
+};
+
+TEST_F(FarSite, FetchesAChangeOfRosterOnceAndInOneDatagram) {
+  size_t pieces = 0;
+  count_into<quorum::Fetched>(pieces);
+  EXPECT_THAT(remove(world_, world_.leader(), 20), kDone);
+  world_.run(1s);
+  EXPECT_EQ(world_.quorum(39).roster()->members.size(), 39);
+  EXPECT_THAT(pieces, testing::AnyOf(1, 2));  // the change has two steps
+}
+
+TEST_F(FarSite, GetsAChangeFromAServerThatHasForgottenItsRoster) {
+  world_.pause(39);
+  for (Index leaver = 20; leaver < 26; ++leaver)
+    ASSERT_THAT(remove(world_, world_.leader(), leaver), kDone);
+  world_[39].backlog.clear();
+  world_.resume(39);
+  EXPECT_TRUE(world_.run_until([&] { return world_.quorum(39).roster()->members.size() == 34; }));
+}
+
+TEST_F(FarSite, IsNotSentAPayloadAgainWhileItsAnswerIsOnTheWay) {
+  world_.proposing = false;
+  world_.run(1s);
+  size_t heartbeats = 0;
+  count_into<quorum::Heartbeat>(heartbeats);
+  world_.proposing = true;
+  ASSERT_TRUE(world_.commits());
+  world_.proposing = false;
+  world_.run(500ms);
+  EXPECT_EQ(payload_of(world_.quorum(39)), payload_of(world_.quorum(world_.leader())));
+  EXPECT_LE(heartbeats, 12);  // a payload alone would take more
+}
+
 TEST(Spread, PayloadsReachFollowersThatCannotReachEachOther) {
   Story world({.members = 40, .sites = 4});
   world.history.padding = kLargeFrame;

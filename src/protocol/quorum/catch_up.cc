@@ -1,8 +1,32 @@
 #include "protocol/quorum/catch_up.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "common/wire/codec.h"
+#include "protocol/quorum/delta.h"
 
 namespace sc::quorum {
+namespace {
+
+// A follower that is further behind fetches the whole.
+constexpr size_t kMostRemembered = 8;
+
+}  // namespace
+
+void CatchUp::remember() {
+  const Membership* held = context_->store.membership();
+  if (!held || (!remembered_.empty() && remembered_.back().digest == held->digest())) return;
+  if (remembered_.size() == kMostRemembered) remembered_.pop_front();
+  for (Remembered& older : remembered_) older.delta.clear();
+  remembered_.push_back({held->digest(), encode(held->configuration())});
+}
+
+CatchUp::Remembered* CatchUp::remembered(Digest digest) {
+  remember();
+  const auto found = std::ranges::find(remembered_, digest, &Remembered::digest);
+  return found != remembered_.end() ? &*found : nullptr;
+}
 
 bool CatchUp::is_news(const Head& head) const {
   const Head& held = context_->store.head();
@@ -31,6 +55,7 @@ void CatchUp::offer(const Head& head, const Sender& sender) {
 
 bool CatchUp::on_fetched(const Fetched& fetched) {
   if (!wanted_ || fetched.membership != wanted_->head.membership) return false;
+  if (std::exchange(wanted_->base, fetched.base) != fetched.base) wanted_->assembly = {};
   wanted_->assembly.add(fetched.piece);
   wanted_->give_up_at = context_->now + context_->timing().longest_round_trip();
   if (const auto missing = wanted_->assembly.missing(); !missing.empty()) {
@@ -39,7 +64,9 @@ bool CatchUp::on_fetched(const Fetched& fetched) {
     }
     return false;
   }
-  const Bytes whole = wanted_->assembly.whole();
+  Bytes whole = wanted_->assembly.whole();
+  if (const Remembered* base = remembered(fetched.base))
+    whole = apply_delta(base->encoded, whole, size_t{kMostPieces} * kPieceSize).value_or(Bytes{});
   Head head = std::move(wanted_->head);
   wanted_.reset();
   auto configuration = decode<Configuration>(whole);
@@ -52,14 +79,20 @@ bool CatchUp::on_fetched(const Fetched& fetched) {
 void CatchUp::on_fetch(const Fetch& fetch, const Sender& sender) {
   const Membership* held = context_->store.membership();
   if (!held || held->digest() != fetch.membership) return;
-  for (const Piece& piece : held->pieces()) {
+  Remembered* base = remembered(fetch.base);
+  if (base != nullptr && base->delta.empty())
+    base->delta = cut_into_pieces(make_delta(base->encoded, remembered_.back().encoded));
+  const bool shorter = base != nullptr && base->delta.size() < held->pieces().size();
+  for (const Piece& piece : shorter ? base->delta : held->pieces()) {
     if (piece.index >= fetch.first && piece.index - fetch.first < kPiecesPerFetch) {
-      context_->transport.reply(sender, Packed(Fetched{fetch.membership, piece}));
+      context_->transport.reply(sender,
+                                Packed(Fetched{fetch.membership, piece, shorter ? fetch.base : 0}));
     }
   }
 }
 
 void CatchUp::on_timer() {
+  remember();
   if (context_->now < next_timer()) return;
   if (context_->now >= wanted_->give_up_at) {
     wanted_.reset();
@@ -77,8 +110,10 @@ void CatchUp::on_timer() {
 Packed CatchUp::next_request() {
   const uint32_t first = wanted_->assembly.missing().front();
   wanted_->asked_below = first + kPiecesPerFetch;
-  wanted_->ask_at = context_->now + context_->timing().heartbeat();
-  return Packed(Fetch{wanted_->head.membership, first});
+  // Heartbeats are closer together than a round trip between continents is long.
+  wanted_->ask_at = context_->now + context_->timing().takeover;
+  const Membership* held = context_->store.membership();
+  return Packed(Fetch{wanted_->head.membership, first, held != nullptr ? held->digest() : 0});
 }
 
 }  // namespace sc::quorum

@@ -40,7 +40,7 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
   }
   if (sequence_in(epoch_, ack.held) > follower.held || follower.held >= payload_entry_) {
     follower.missed = false;
-  } else if (ack.beat > follower.beat) {
+  } else if (ack.beat > std::max(follower.beat, beat_before_payload_)) {
     follower.missed = true;
   }
   follower.held = std::max(follower.held, sequence_in(epoch_, ack.held));
