@@ -60,6 +60,26 @@ TEST(Anchors, StayFewOnAQuickLan) {
   EXPECT_THAT(counts, testing::Each(testing::Pair(testing::_, 3)));
 }
 
+// The second site is so far away that a pin of the cluster's is 50 ms wide.
+TEST(Anchors, AreAddedOnceToABusySitesOwnScopeAndNotToTheClusters) {
+  const auto scenario = parse_scenario(R"(duration_s = 3
+    settings = {feature_level = 4}
+    site = [{name = "busy", servers = 7, hosts = 2, lan_delay_ms = 0.2},
+            {name = "far", servers = 3, hosts = 2}]
+    link = [{between = ["busy", "far"], delay_ms = 100}]
+    fault = [{at_s = 1, do = "storm", target = "site:busy", requests_per_s = 21000}])",
+                                       "busy.toml");
+  ASSERT_TRUE(scenario) << scenario.error();
+  EXPECT_THAT(anchors_over_time(*scenario),
+              testing::Each(testing::Pair(testing::_, testing::Le(6))));
+  std::stringstream trace;
+  simulate(*scenario, {.trace = &trace});
+  int appointed = 0;
+  for (std::string line; std::getline(trace, line);)
+    appointed += !line.starts_with('w') && line.find("now an anchor") != std::string::npos ? 1 : 0;
+  EXPECT_EQ(appointed, 3);  // all but the cluster's steerer
+}
+
 TEST(Anchors, FourTimesAsManyAreNearlyAsNarrowAndEachSendsNoMore) {
   const auto play = [](size_t each) {
     return simulate(scenario_of(

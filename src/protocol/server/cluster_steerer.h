@@ -40,6 +40,7 @@ class ClusterSteerer final : private Mandate {
   bool responsive(ServerId server, Duration within, LocalTime now) const override {
     return quorum_->responsive(server, within, now);
   }
+  ServerId cluster_steerer() const override { return quorum_->steerer(); }
   bool committed() const override { return !quorum_->payload_incomplete() && quorum_->settled(); }
   bool settled() const override { return quorum_->settled(); }
   void on_probe() override { word_ = quorum_->down_for(); }

@@ -31,7 +31,7 @@ class Server {
   void on_parting(const Parting& parting);
   // How many requests of hosts it has lately answered. The steerer pins more of a busy site's
   // servers.
-  void set_load(double requests_per_s);
+  void set_load(double requests_per_s, Duration pace);
   // The responders' count so far.
   void set_old_key_reads(uint64_t count);
   void set_slowest_poll(Duration poll);
