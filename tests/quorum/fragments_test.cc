@@ -100,7 +100,7 @@ TEST(LargeBody, ArrivesOnceAtEverySizeAroundTheDatagramsAndThroughARelay) {
   world.send(steerer, far, noise(kLargestBody, 1), Route::any);
   world.run(1ms);
   ASSERT_EQ(world[far].deliveries.size(), 1);
-  EXPECT_TRUE(world[far].deliveries[0].relayed);
+  EXPECT_NE(world[far].deliveries[0].via, 0);
   EXPECT_EQ(world[far].deliveries[0].body, noise(kLargestBody, 1));
 }
 

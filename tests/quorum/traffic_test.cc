@@ -31,7 +31,7 @@ TEST_P(Cut, IsBypassedWithin200MsAndTheRelayDroppedAfterIt) {
     world.send(4, 0, {2}, Route::any);
     world.run(17ms);
     ASSERT_FALSE(world[4].deliveries.empty());
-    ASSERT_EQ(world[4].deliveries[0].relayed, GetParam().first);
+    ASSERT_EQ(world[4].deliveries[0].via != 0, GetParam().first);
     ASSERT_FALSE(world[0].deliveries.empty());
     ASSERT_EQ(world[0].deliveries[0].from, world[4].member.id());
   }

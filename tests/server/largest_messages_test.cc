@@ -24,6 +24,7 @@ TEST(LargestMessages, AReportKeepsItsLinksToAllAnchors) {
   for (Knowledge& known : reply.report.times.all) known.estimates.resize(4);
   for (OscillatorId peer = 1; peer <= kMostRows; ++peer) reply.report.links.push_back({peer});
   reply.report.floors.resize(kMostRows);
+  reply.report.detours.resize(kMostDetours);
   const Bytes body = body_of(fullest(reply));
   EXPECT_LE(body.size(), kLargestBody);
   const auto read = std::get<ProbeReply>(decode<TimeMessage>(body).value());

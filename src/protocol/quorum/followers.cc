@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/cluster/witnesses.h"
+#include "protocol/quorum/relays.h"
 
 namespace sc::quorum {
 namespace {
@@ -81,7 +82,7 @@ void Followers::broadcast(const Heartbeat& heartbeat, const Packed& whole) {
     brief.emplace(std::move(without));
   }
   std::vector<size_t> lacking;
-  std::optional<std::vector<size_t>> relays;
+  std::optional<RelaySearch> search;
   for (const size_t seat : membership.succession()) {
     const ServerId server = membership.id(seat);
     if (server == context_->self) continue;
@@ -94,8 +95,8 @@ void Followers::broadcast(const Heartbeat& heartbeat, const Packed& whole) {
     context_->transport.send_any(server, message, now);
     const bool cut_off = now - follower.heard_directly >= context_->timing().relay_after();
     if (cut_off && context_->transport.relay(server, now) == 0) {
-      if (!relays) relays = relay_candidates();
-      seek_relay(server, message, *relays);
+      if (!search) search.emplace(*context_, [&](ServerId one) { return answers_directly(one); });
+      search->send(server, message, now - follower.heard);
     }
   }
   if (!lacking.empty() && !heartbeat.head.payload.empty()) spread(heartbeat, std::move(lacking));
@@ -124,38 +125,10 @@ void Followers::spread(const Heartbeat& heartbeat, std::vector<size_t> seats) {
   context_->transport.spread(heartbeat.head.payload, groups);
 }
 
-// A cut usually lies between two sites, so the first tries go through one server of each. A server
-// that stays silent is more likely dead, and gets one try per beat, through anyone.
-void Followers::seek_relay(ServerId server, const Packed& heartbeat,
-                           const std::vector<size_t>& relays) {
-  if (relays.empty()) return;
-  const Membership& membership = context_->membership();
-  Random& random = context_->random;
-  if (context_->now - find(server).heard > context_->timing().longest_round_trip()) {
-    const size_t seat = random.below(membership.seats().size());
-    const size_t relay = answers_directly(seat) ? seat : relays[random.below(relays.size())];
-    context_->transport.send(server, heartbeat, membership.id(relay));
-    return;
-  }
-  const size_t first = random.below(relays.size());
-  for (size_t n = 0; n < std::min(kFanOut, relays.size()); ++n) {
-    context_->transport.send(server, heartbeat, membership.id(relays[(first + n) % relays.size()]));
-  }
-}
-
-bool Followers::answers_directly(size_t seat) const {
-  const auto found = followers_.find(context_->membership().id(seat));
+bool Followers::answers_directly(ServerId server) const {
+  const auto found = followers_.find(server);
   return found != followers_.end() && found->second.direct_beat != 0 &&
          context_->now - found->second.heard_directly < context_->timing().relay_after();
-}
-
-std::vector<size_t> Followers::relay_candidates() const {
-  const Membership& membership = context_->membership();
-  std::vector<size_t> relays;
-  for (const size_t seat : membership.succession()) {
-    if (answers_directly(seat) && !has_site(relays, seat)) relays.push_back(seat);
-  }
-  return relays;
 }
 
 bool Followers::has_site(const std::vector<size_t>& seats, size_t of) const {

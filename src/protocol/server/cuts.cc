@@ -26,15 +26,29 @@ Graph direct_links(const std::vector<Hearing>& anchors) {
   return graph;
 }
 
+// Those that a site outside the scope relates.
+Graph detours_between(const std::vector<Hearing>& anchors, const Rates& rates) {
+  Graph graph(anchors.size());
+  for (size_t a = 0; a < anchors.size(); ++a) {
+    for (size_t b = 0; b < anchors.size(); ++b) {
+      const auto end = [&](size_t n) { return DetourEnd{.detours = anchors[n].detours}; };
+      graph[a].set(b, least_gap_by_detour(end(a), end(b), rates).has_value());
+    }
+  }
+  return graph;
+}
+
 // As in Evidence, a chain takes as many stops in one site as a source does. But none through
 // another site counts between two anchors of a site that can do without one. They would share its
 // length, and hosts go by the second narrowest.
-Graph with_chains(Graph graph, const Set& left, const Sites& sites, const Roster& roster) {
+Graph with_chains(Graph graph, const Graph& detours, const Set& left, const Sites& sites,
+                  const Roster& roster) {
   Graph mates(graph.size());
   for (const auto& [site, own] : sites) {
     if ((own & left).count() <= roster.sources_needed(site)) continue;
     for (size_t n = 0; n < graph.size(); ++n) mates[n] |= own[n] ? own : Set{};
   }
+  for (size_t n = 0; n < graph.size(); ++n) graph[n] |= detours[n] & ~mates[n];
   for (const auto& [site, stops] : sites) {
     const size_t needed = roster.sources_needed(site);
     for (size_t a = 0; a < graph.size(); ++a) {
@@ -66,14 +80,14 @@ std::optional<size_t> worst(const std::vector<Hearing>& anchors, const Graph& gr
                             const Set& left, const Sites& sites,
                             const std::map<SiteId, ptrdiff_t>& losses) {
   std::optional<size_t> found;
-  std::tuple<ptrdiff_t, size_t, bool> most;
+  std::tuple<ptrdiff_t, size_t, bool, bool> most;
   for (const auto& [site, own] : sites) {
     std::optional<size_t> here;
     // Of two that are alike, the one that hosts ask far more is the one that they can reach.
     const auto blame = [&](size_t n) {
       const Hearing& one = anchors[n];
       const double use = (one.requests_per_s + 1) * (one.was_blamed ? 1 : 3);
-      return std::tuple{(left & ~graph[n]).count(), -use, one.server};
+      return std::tuple{(left & ~graph[n]).count(), one.blamed_by_cluster, -use, one.server};
     };
     for (size_t n = 0; n < anchors.size(); ++n) {
       if (!own[n] || !left[n]) continue;
@@ -81,7 +95,7 @@ std::optional<size_t> worst(const std::vector<Hearing>& anchors, const Graph& gr
     }
     if (!here || (left & ~graph[*here]).none()) continue;
     const std::tuple key{losses.at(site), (left & ~graph[*here]).count(),
-                         anchors[*here].was_blamed};
+                         anchors[*here].blamed_by_cluster, anchors[*here].was_blamed};
     if (found && key <= most) continue;
     most = key;
     found = here;
@@ -105,7 +119,8 @@ std::map<ServerId, Fitness> blame_cuts(const std::vector<Hearing>& anchors, cons
     return worst(anchors, graph, left, sites, losses);
   };
   if (!worst_in(direct)) return verdicts;
-  while (const auto cut = worst_in(with_chains(direct, left, sites, roster))) {
+  const Graph detours = detours_between(anchors, roster.settings.era(0).rates());
+  while (const auto cut = worst_in(with_chains(direct, detours, left, sites, roster))) {
     verdicts[anchors[*cut].server] = Fitness::cut_off;
     left.reset(*cut);
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/cluster/fitness.h"
+#include "protocol/steering/detours.h"
 
 namespace sc {
 
@@ -20,6 +21,8 @@ struct Hearing {
   std::optional<std::vector<ServerId>> unheard;  // as in ProbeReply
   double requests_per_s = 0;
   bool was_blamed = false;
+  bool blamed_by_cluster = false;  // for the steerer of a narrower scope
+  std::vector<Detour> detours;     // those whose servers still answer it
 };
 
 // Those that are `cut_off`, or `half_connected` if chains of messages make up for their lost links.

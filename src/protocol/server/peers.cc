@@ -27,6 +27,13 @@ bool is_current(const Peers::Peer& peer, LocalTime now) {
   return !peer.replaced && now - peer.heard < kWordLifetime;
 }
 
+// How loosely the link relates the two counters now: its round trip, and the drift since.
+Duration slack_of(const Peers::Peer& peer, LocalTime now, const Rates& rates) {
+  const auto& [oscillator, out, back] = peer.link;
+  const LocalTime there = back.sent + (now - back.received);
+  return -(out.least_gap(now, there, rates) + back.least_gap(there, now, rates)) - 2 * peer.floor;
+}
+
 }  // namespace
 
 Peers::Peer& Peers::add(ServerId server, SiteId site, const Link& exchange, Duration floor,
@@ -139,6 +146,34 @@ void Peers::report_links(const std::vector<ServerId>& anchors, const HasRow& has
   }
   report.lagging = report.at.ticks - prompt_at_ > kLately;
   while (!report.floors.empty() && report.floors.back() == 0ns) report.floors.pop_back();
+}
+
+void Peers::report_detours(const std::vector<ServerId>& anchors,
+                           const std::function<bool(SiteId)>& outside, const Topology& topology,
+                           const Rates& rates, Report& report) const {
+  const LocalTime now = report.at.ticks;
+  Duration loosest{};
+  for (const ServerId anchor : anchors) {
+    if (anchor == report.anchor) continue;
+    const Peer* peer = find(anchor);
+    const bool heard = peer != nullptr && now - peer->heard < kLately / 2;
+    loosest = std::max(loosest, heard ? slack_of(*peer, now, rates) : kLargestDuration);
+  }
+  std::multimap<Duration, const Peer*> nearest;
+  for (const Peer& peer : peers_) {
+    if (peer.replaced || topology.site_of(peer.server) != peer.site || !outside(peer.site))
+      continue;
+    if (const Duration slack = slack_of(peer, now, rates); slack < loosest)
+      nearest.emplace(slack, &peer);
+  }
+  for (const auto& [slack, peer] : nearest) {
+    if (report.detours.size() == kMostDetours) break;
+    report.detours.push_back({.site = peer->site,
+                              .server = peer->server,
+                              .believed = topology.sources_needed(peer->site) == 1,
+                              .link = peer->link,
+                              .floor = peer->floor});
+  }
 }
 
 std::vector<ServerId> Peers::tightest(const Frame& frame, SiteId home, LocalTime now,

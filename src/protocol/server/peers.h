@@ -62,6 +62,11 @@ class Peers {
   // Adds the links that the steerer can use: to the other anchors, and to the frame's oscillators.
   void report_links(const std::vector<ServerId>& anchors, const HasRow& has_row,
                     Report& report) const;
+  // Adds the links to the servers `outside` a scope that may give a shorter way to one of its other
+  // `anchors` than the direct one.
+  void report_detours(const std::vector<ServerId>& anchors,
+                      const std::function<bool(SiteId)>& outside, const Topology& topology,
+                      const Rates& rates, Report& report) const;
   // The anchors that the frame pins, those first whose links leave their pins the least room.
   // A better exchange with one of those narrows the pins; with any other, it changes nothing.
   std::vector<ServerId> tightest(const Frame& frame, SiteId home, LocalTime now,

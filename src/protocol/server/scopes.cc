@@ -17,6 +17,15 @@ std::vector<VoterRecord> records_in(ByteView bytes) {
   return decode<std::vector<VoterRecord>>(bytes).value_or(std::vector<VoterRecord>{});
 }
 
+// What ended the `last` steerer's term may have hit its whole site, so other sites try first.
+uint32_t rank_of(ServerId self, const std::vector<ServerId>& servers, ServerId last,
+                 const Topology& topology) {
+  const SiteId suspect = topology.site_of(last);
+  const auto order = [&](ServerId one) { return std::pair{topology.site_of(one) == suspect, one}; };
+  const auto own = order(self);
+  return std::ranges::count_if(servers, [&](ServerId other) { return order(other) < own; });
+}
+
 }  // namespace
 
 Scopes::Scopes(ServerId self, ByteView found, uint64_t seed)
@@ -69,8 +78,10 @@ void Scopes::on_message(ServerId from, const Join& join, Mail& out) {
   const Holder& holder = seat.holder;
   const auto order = join.electorate.generation <=> seat.voter.record().electorate.generation;
   // One on standby gives way to anybody. The others are a majority, and know better.
+  const bool outranked =
+      holder.succeeds == from || (join.succeeds != holder.server && !join.bid.beats(holder.bid));
   const bool taken = holder.server != 0 && holder.server != from && !holder.standby &&
-                     silence(holder) < patience(holder) && !join.bid.beats(holder.bid);
+                     silence(holder) < patience(holder) && outranked;
   if (std::is_lt(order) || (std::is_eq(order) && taken)) return;
   // One that can't hear the answers would never be backed, and must not keep others from trying.
   const auto unused = seat.unused_since.find(from);
@@ -78,7 +89,10 @@ void Scopes::on_message(ServerId from, const Join& join, Mail& out) {
   const bool deaf = std::is_eq(order) && !join.bid.backed && unused != seat.unused_since.end() &&
                     now_ - unused->second > takeover;
   if (deaf && holder.server != from && silence(holder) < takeover) return;
-  seat.holder = {from, join.bid, deaf ? holder.heard : now_};
+  seat.holder = {.server = from,
+                 .bid = join.bid,
+                 .heard = deaf ? holder.heard : now_,
+                 .succeeds = join.succeeds};
   seat.awaits_disk.reset();
   if (from != self_ && !deaf) seat.steerer.reset();
   if (auto joined = seat.voter.on_join(join)) {
@@ -111,7 +125,19 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   if (seat.oldest && seat.oldest->basis <= claim.tied_at) claimed->survivor = seat.oldest->from;
   out.letters.push_back({from, *claimed});
   if (claimed->result == Claimed::Result::void_token) return false;
-  seat.holder = {from, claim.bid, now_, claim.standby, claim.hosts_vouched, claim.patience};
+  // One that has lost its majority may be deaf, so its claims no longer keep others from trying.
+  const bool was_backed =
+      claim.bid.backed || (seat.holder.server == from && seat.holder.was_backed);
+  if (claim.bid.backed) seat.last_backed = from;
+  seat.holder = {.server = from,
+                 .bid = claim.bid,
+                 .heard = was_backed && !claim.bid.backed ? seat.holder.heard : now_,
+                 .standby = claim.standby,
+                 .vouches_for_hosts = claim.hosts_vouched,
+                 .patience = claim.patience,
+                 .successor = claim.successor,
+                 .succeeds = claim.bid.backed ? 0 : seat.holder.succeeds,
+                 .was_backed = was_backed};
   seat.awaits_disk.reset();
   if (claimed->result == Claimed::Result::saving) seat.awaits_disk = claim;
   seat.tied_at = claim.tied_at;
@@ -189,10 +215,9 @@ void Scopes::follow(const ClusterNews& cluster) {
 void Scopes::contend(ScopeKey key, Seat& seat, const ClusterNews& cluster) {
   const Electorate& electorate = seat.voter.record().electorate;
   const std::vector<ServerId>& servers = electorate.voters.servers;
-  const auto rank = static_cast<uint32_t>(std::ranges::find(servers, self_) - servers.begin());
   // A scope that is ending has no servers left, so the cluster's steerer calls its roll.
   const bool eligible =
-      servers.empty() ? electorate.joint() && cluster.steers : rank < servers.size();
+      servers.empty() ? electorate.joint() && cluster.steers : has(servers, self_);
   const Duration takeover = roster_->settings.takeover_after;
   const bool renews = std::exchange(seat.interrupted, false) ||
                       (seat.steerer && seat.steerer->generation() != electorate.generation);
@@ -203,13 +228,17 @@ void Scopes::contend(ScopeKey key, Seat& seat, const ClusterNews& cluster) {
   if (renews || !eligible) seat.steerer.reset();
   seat.next_try = kNever;
   if (seat.steerer || !eligible) return;
+  const uint32_t rank = rank_of(self_, servers, seat.last_backed, topology_);
   const Duration wait = patience(seat.holder);
   const Duration turn = wait + wait / 10 * std::min(rank, kMostTurns);
-  const LocalTime due = std::max(now_ - silence(seat.holder) + turn, seat.rests_until);
+  const bool named = seat.holder.successor == self_;
+  const LocalTime due =
+      std::max(named ? now_ : now_ - silence(seat.holder) + turn, seat.rests_until);
   if (now_ < due && !renews) {
     seat.next_try = due;
     return;
   }
+  seat.succeeds = named ? seat.holder.server : 0;
   seat.steerer = std::make_unique<ScopeSteerer>(
       self_, key, electorate, rank, seat.anchors.empty() ? cluster.frame->anchors : seat.anchors,
       Cadence::Predecessor{seat.holder.server, seat.holder.heard, seat.holder.patience}, random_(),
@@ -219,12 +248,19 @@ void Scopes::contend(ScopeKey key, Seat& seat, const ClusterNews& cluster) {
 std::vector<ScopeReport> Scopes::step(const ClusterNews& cluster, Mail& out) {
   std::vector<ScopeReport> reports;
   if (!cluster.roster) return reports;
-  if (roster_ != cluster.roster) roster_ = cluster.roster;
+  if (roster_ != cluster.roster) {
+    roster_ = cluster.roster;
+    topology_ = Topology(*roster_);
+  }
   follow(cluster);
   for (auto& [key, seat] : seats_) {
     contend(key, seat, cluster);
     if (!seat.steerer) continue;
+    const size_t earlier = out.letters.size();
     seat.steerer->step(cluster, now_, out);
+    for (Mail::Letter& letter : std::span(out.letters).subspan(earlier)) {
+      if (auto* join = std::get_if<Join>(&letter.message)) join->succeeds = seat.succeeds;
+    }
     const ScopeEntry* entry = cluster.table != nullptr ? cluster.table->find(key) : nullptr;
     if (entry == nullptr) continue;
     if (const auto report = seat.steerer->take_report(*entry)) reports.push_back(*report);

@@ -74,17 +74,22 @@ class Scopes {
     bool standby = false;
     bool vouches_for_hosts = false;
     std::optional<Duration> patience;  // as in its last claim
+    ServerId successor = 0;            // likewise
+    ServerId succeeds = 0;             // as in its join
+    bool was_backed = false;           // in this term
   };
 
   struct Seat {
     Voter voter;
     Holder holder;
+    ServerId last_backed = 0;
     std::map<ServerId, LocalTime> unused_since;  // those that were given a token, and made no claim
     std::optional<std::variant<Join, Claim>> awaits_disk;  // the holder's last message
     std::vector<ServerId> anchors;                         // by the holder's news
     std::optional<LocalTime> framed_at;                    // when that last had a new frame
     ClusterTime horizon;                                   // of that frame
     std::unique_ptr<ScopeSteerer> steerer;
+    ServerId succeeds = 0;     // the steerer that asked for that term
     bool interrupted = false;  // a pause has just ended this server's term
     std::optional<quorum::Watcher> watcher;
     StoredFrames stored;  // as hosts have told them in this outage
@@ -108,6 +113,7 @@ class Scopes {
   bool unreadable_;
   std::map<ScopeKey, Seat> seats_;
   std::shared_ptr<const Roster> roster_;
+  Topology topology_;
   LocalTime now_;
   LocalTime deaf_until_ = LocalTime::min();
   ClusterTime wall_;

@@ -19,10 +19,11 @@ constexpr int kFirstRounds = 20;
 
 }  // namespace
 
-Duration lateness_of_majority(const std::map<SiteId, Duration>& sites, const Roster& roster) {
-  if (sites.empty()) return 0ns;
-  auto all = mapped(roster.members, [&](const Member& member) {
-    const auto site = sites.find(member.site_id());
+Duration lateness_of_majority(const std::map<SiteId, Duration>& sites,
+                              const std::vector<SiteId>& voters) {
+  if (sites.empty() || voters.empty()) return 0ns;
+  auto all = mapped(voters, [&](SiteId voter) {
+    const auto site = sites.find(voter);
     return site == sites.end() ? 0ns : site->second;
   });
   const auto middle = all.begin() + std::ssize(all) / 2;

@@ -9,13 +9,16 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "protocol/cluster/roster.h"
 
 namespace sc {
 
-// The least lateness that the sites of a majority of the members keep to. Others have none.
-Duration lateness_of_majority(const std::map<SiteId, Duration>& sites, const Roster& roster);
+// The least lateness that the sites of most voters keep to. `voters` has the site of each, and
+// those that `sites` leaves out are not late.
+Duration lateness_of_majority(const std::map<SiteId, Duration>& sites,
+                              const std::vector<SiteId>& voters);
 
 class Vantage {
  public:

@@ -52,6 +52,7 @@ Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Topolog
       raise(b, a, link.back.least_gap(nodes_[b].at.ticks, nodes_[a].at.ticks, rates_) + floor);
     }
   }
+  chain_outside();
   for (const SiteId site : sites) chain_through(site);
 
   near_cluster_.resize(reports_.size());
@@ -77,6 +78,15 @@ std::optional<size_t> Evidence::report_on(OscillatorId oscillator) const {
 void Evidence::raise(size_t from, size_t to, Duration least) {
   if (least == kUnknown || std::chrono::abs(least) >= kLongestGap) return;
   gaps_[from * nodes_.size() + to] = std::max(gap(from, to), least);
+}
+
+void Evidence::chain_outside() {
+  const auto end = [&](size_t n) { return DetourEnd{reports_[n].at.ticks, reports_[n].detours}; };
+  for (size_t a = 0; a < reports_.size(); ++a) {
+    for (size_t b = 0; b < reports_.size(); ++b) {
+      if (b != a) raise(a, b, least_gap_by_detour(end(a), end(b), rates_).value_or(kUnknown));
+    }
+  }
 }
 
 // A step of Floyd-Warshall for longest paths, with a whole site as the stop between.
