@@ -17,10 +17,16 @@ A sound host's half-width leapt, from 0.17 to 8 ms in one seed, and it reported 
 
 The link is compared whatever the peer's oscillator id, since a peer that covered a step too has a new id and the same counter. After its reboot the difference is huge, and bears nothing out.
 
-| 120 drawn runs each, with one or two hosts at the site, at levels 3 and 4: those that fail | 0.6.0 | before | after |
+A fifth seed, 901000234, had one server that was still 16 ms wide from a reboot when it froze for 30 ms. Two near hosts were ahead of its span. Four far ones overlapped it, and so showed nothing.
+**Three hosts whose spans lie beyond the middle of the server's now show a freeze.** A sound host does that beside a sound server only if the server is much wider than the host, and the time is far from its middle.
+
+| 120 drawn runs each, with one or two hosts at the site, at levels 3 and 4 | 0.6.0 | before | after |
 | --- | --- | --- | --- |
-| one of two sites' servers freeze for 2 to 40 ms, and are mostly cut off | not run | 39 | 0 |
-| a host jumps as one site's or all servers' wall clocks step | 120 | 0 | 0 |
+| One of two sites' servers freeze for 2 to 40 ms, and are mostly cut off: runs that fail | 0 | 39 | 0 |
+| A host jumps as one site's or all servers' wall clocks step: runs in which it reads out of order for 8 s | 4 | 0 | 0 |
+| The same: runs in which it reports a window | 56 | 65 | the same 65 |
+
+In one of the latter, a jump of 2 ms at 100 ppm, no build challenges the host: drift has covered most of its lead when the wait ends. It is 0.5 ms wrong after 2 s, and at one seed the judge had ended its excuse by then.
 
 **Our wrong guess.** We had written that no rule could serve both runs of seed 831000694, and thought of teaching the judge about challenges. That argument looked only at the far site's spans, and not at its counters. The judge is unchanged.
 
@@ -34,4 +40,4 @@ That is as in 0.6.0, and [its margin](../../margins-for-silences.md) covers its 
 
 **What stays.** With one site, a freeze of all its servers and a jump of its only one or two hosts give the same packets, so those hosts are challenged. The same holds if hosts were frozen with the servers (`challenge-widens-sound-hosts`).
 
-Tests: `frozen-site-is-cut-off-for-a-second`, `lone-far-server-freezes-beside-one-host`, `far-site-of-two-freezes-beside-one-host`, `liar-is-cut-off-with-two-hosts`, `frozen-server-challenges-alone` and `AfterACoveredStep.*`.
+Tests: `frozen-site-is-cut-off-for-a-second`, `lone-far-server-freezes-beside-one-host`, `far-site-of-two-freezes-beside-one-host`, `liar-is-cut-off-with-two-hosts`, `wide-server-freezes-beside-far-hosts`, `frozen-server-challenges-alone` and `AfterACoveredStep.*`.

@@ -37,7 +37,9 @@ void HostsAhead::add(const Handback& handback, const Instant& now, LocalTime not
     }
     Host& host = hosts[handback.clock];
     if (!host.ahead && own.is_below(time, received)) all_ahead_heard_ = now.ticks + wait + kPoll;
-    host = {host.ahead || own.is_below(time, received)};
+    const ClusterTime middle = own.time.at(received, own.era.rates()).center();
+    host = {.ahead = host.ahead || own.is_below(time, received),
+            .leads = host.leads || time.span.earliest > middle};
     if (host.ahead || !echoes(handback, now, not_before)) continue;
     const Estimate theirs = estimate_from(handback, scope);
     if (theirs.span.latest >= own.time.at(received, own.era.rates()).earliest)
@@ -67,10 +69,11 @@ void HostsAhead::on_pause(Duration length, LocalTime now) {
 
 // How much time the counter may have lost, by other servers. Nothing if they can't bear it out.
 std::optional<Duration> HostsAhead::lost_by_peers(LocalTime now) const {
-  // Hosts that could win a vote in any scope show a freeze, as a peer does.
+  // Hosts that could win a vote in any scope show a freeze, as a peer does. Far ones may be too wide
+  // to miss the server's whole span, so its middle is enough.
   const auto enough_ahead = [](const auto& hosts) {
-    const auto is_ahead = [](const auto& host) { return host.second.ahead; };
-    return std::cmp_greater_equal(std::ranges::count_if(hosts, is_ahead), kEnoughHosts);
+    const auto leads = [](const auto& host) { return host.second.leads; };
+    return std::cmp_greater_equal(std::ranges::count_if(hosts, leads), kEnoughHosts);
   };
   if (peer_ahead_ || std::ranges::any_of(hosts_.all, enough_ahead)) return std::nullopt;
   // Other servers may have heard more hosts, whose vote would end the search.

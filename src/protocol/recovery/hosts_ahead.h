@@ -47,6 +47,7 @@ class HostsAhead {
  private:
   struct Host {
     bool ahead = false;               // in any request, since a late one hides that
+    bool leads = false;               // likewise, of the middle of the server's span
     std::optional<Estimate> in_step;  // its span, if that overlaps the server's from before
   };
 
