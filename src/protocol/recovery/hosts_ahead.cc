@@ -69,8 +69,8 @@ void HostsAhead::on_pause(Duration length, LocalTime now) {
 
 // How much time the counter may have lost, by other servers. Nothing if they can't bear it out.
 std::optional<Duration> HostsAhead::lost_by_peers(LocalTime now) const {
-  // Hosts that could win a vote in any scope show a freeze, as a peer does. Far ones may be too wide
-  // to miss the server's whole span, so its middle is enough.
+  // Hosts that could win a vote in any scope show a freeze, as a peer does. Far ones may be too
+  // wide to miss the server's whole span, so its middle is enough.
   const auto enough_ahead = [](const auto& hosts) {
     const auto leads = [](const auto& host) { return host.second.leads; };
     return std::cmp_greater_equal(std::ranges::count_if(hosts, leads), kEnoughHosts);
