@@ -16,7 +16,7 @@ simulator, and recorded clients on real processes.
 | a site is restored in a cut, from before its region grew | 35,814 reads out of order | hosts compared only the site's servers | hosts that know of the change refuse; the old voters still steer |
 | about 200 region names in turn | a server aborted | voters' records were never dropped | mended |
 | a site is restored from before an era that began on a word | stamps went back 20 s | ties ignored the era that hosts showed | mended |
-| [all disks go back to level 3](../tests/cases/assumptions/all-disks-go-back-past-level-4.toml), after a site has parted in a cut | 2.7 ms out of order | level 3 takes each scope to be within D of the cluster | **open** |
+| all disks go back to level 3, after a site has parted in a cut | 2.7 ms out of order | level 3 takes each scope to be within D of the cluster | **open** |
 | wall clocks 30, 15 and 15 s slow, one server down, and a true word | stamps went back 8.8 s | the lead was over the median of other clocks | mended |
 | a site grows from one server to three, and the first is restored apart | wrong spans | a host compared its own directory with itself | mended |
 | a site of four loses power | no word could narrow it | [its outsider had survived](bugs/scopes/even-site-takes-no-word.md) | mended |

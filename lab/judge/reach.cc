@@ -42,13 +42,14 @@ Reach::Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exc
                                                     : nullptr;
   };
   for (SiteIndex site = 0; site < sites_.size(); ++site) {
-    const Group* of_cluster = own_scopes_ ? nullptr : winner(site, Scope::cluster);
+    const Group* of_cluster = winner(site, Scope::cluster);
     for (const Scope voters : kScopes) {
       const Group* own = winner(site, voters);
       for (size_t i = 0; i < members_.size(); ++i) {
         const auto in = [i](const Group* group) { return group && has(group->servers, i); };
-        if (members_[i].site == site && (in(of_cluster) || in(own)))
-          steered_[site][voters].push_back(members_[i].id);
+        const bool pinned = own_scopes_ ? in(own) && (in(of_cluster) || !own_scopes_->needs_permits)
+                                        : in(own) || in(of_cluster);
+        if (members_[i].site == site && pinned) steered_[site][voters].push_back(members_[i].id);
       }
     }
   }

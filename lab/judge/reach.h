@@ -33,6 +33,7 @@ class Reach {
   // From kOwnScopesLevel on.
   struct OwnScopes {
     std::vector<Layout> earlier;  // whose voters may have yet to hand over
+    bool needs_permits = false;   // so a scope is steered only where the cluster is
   };
 
   Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exchanges,

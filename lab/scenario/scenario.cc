@@ -250,10 +250,7 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
 
 }  // namespace
 
-bool has_own_scopes(const Scenario& scenario) {
-  return scenario.settings.feature_level >= kOwnScopesLevel ||
-         std::ranges::count(scenario.faults, Action::raise_level, &Fault::action) > 0;
-}
+bool has_own_scopes(const Scenario& scenario) { return scenario.settings.has_own_eras(); }
 
 // A site that gives no time asks the servers of other sites, which need not be in its region.
 PerScope<ScopeId> stamped_scopes(const Scenario& scenario, SiteIndex site) {

@@ -137,7 +137,7 @@ enum class Action : uint8_t {
   anchor_sites,  // changes that setting, and perhaps anchors_per_site
   regions,       // changes that setting
   recover,       // `spanclock recover`
-  raise_level,   // to the highest feature level; never undone
+  raise_level,   // to feature level 4, which changes nothing
   set_takeover,  // changes takeover_ms
 };
 
@@ -270,7 +270,7 @@ std::optional<ScopeWord> scope_word(const Fault& fault);
 inline std::span<const Scope> scopes_read(const Scenario& scenario) {
   return std::span(kScopes).first(scenario.load.scopes ? kScopes.size() : 1);
 }
-// Whether sites and regions steer themselves, from the start or after a `raise-level`.
+// Whether sites and regions have eras of their own, and so need no permits.
 bool has_own_scopes(const Scenario& scenario);
 // Whether a site starts with enough servers to be believed.
 inline bool gives_time(const Scenario& scenario, SiteIndex site) {

@@ -98,21 +98,18 @@ class Leeway {
 
   const View& view(Ground ground) const { return views_.at(static_cast<size_t>(ground)); }
   View& view(Ground ground) { return views_.at(static_cast<size_t>(ground)); }
-  bool steers_itself(Scope scope) const { return own_scopes_ && scope != Scope::cluster; }
-  Scope voters(Scope scope, Ground ground) const {
-    return own_scopes_ || ground == Ground::own_voters ? scope : Scope::cluster;
-  }
+  bool has_own_eras(Scope scope) const { return own_scopes_ && scope != Scope::cluster; }
   const std::vector<NodeSituation>& nodes() const { return situations_.back().first.nodes; }
   bool waits() const { return now_ < waited_at_ + kGrace; }
   bool waits(SiteIndex site, Scope scope) const {
-    if (!steers_itself(scope)) return waits();
+    if (scope == Scope::cluster) return waits();
     // One that has lost its own state may need the cluster's time, or its seats.
     const OwnScope& own = own_[site][scope];
-    return own.waits || (own.forgot && waits());
+    return own.waits || ((own.forgot || !own_scopes_) && waits());
   }
   bool gives_time(SiteIndex site) const { return census_[site].members >= needed(site); }
   bool serves(SiteIndex site, Scope scope, Ground ground) const {
-    return !waits(site, scope) && reach(ground).steered(site, voters(scope, ground));
+    return !waits(site, scope) && reach(ground).steered(site, scope);
   }
   bool due() const;
   bool partly_broken() const;

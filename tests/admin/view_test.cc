@@ -131,15 +131,15 @@ TEST(View, AScopeCountsOnlyTimeThatIsItsOwn) {
   EXPECT_THAT(summarize_warnings(view), ElementsAre("the scope of region coast has no time"));
 }
 
-TEST(View, FollowsAnUpgradeToItsLastStep) {
+TEST(View, FollowsAnUpgradeToItsLastServer) {
   ClusterView view = two_sites();
   for (auto& [id, status] : view.statuses) {
     status.version = "0.8.0";
-    status.feature_level = kFeatureLevel + 1;
-    EXPECT_THAT(summarize_warnings(view),
-                ElementsAre(HasSubstr(id == view.statuses.rbegin()->first ? "--feature-level"
-                                                                          : "different versions")));
+    if (id != view.statuses.rbegin()->first) {
+      EXPECT_THAT(summarize_warnings(view), ElementsAre(HasSubstr("different versions")));
+    }
   }
+  EXPECT_THAT(summarize_warnings(view), testing::IsEmpty());
 }
 
 TEST(View, NamesTheServersThatThisReleaseIgnores) {

@@ -14,9 +14,10 @@ using testing::Not;
 
 // The power failed at this time, with default settings and a saved horizon 50 s ahead.
 constexpr ClusterTime kCut{1'800'000'000s};
-constexpr Duration kBound = 1050s + 500ms;  // after the cut: 50 s, and all that could be read
-constexpr Duration kWait = 1021s + 510ms;
-constexpr Duration kOldLead = 1111s + 200ms;
+constexpr Duration kBound = 1061s + 250ms;  // after the cut: 50 s, and all that could be read
+constexpr Duration kWait = 1032s + 460ms;
+constexpr Duration kOldLead = 1122s + 150ms;
+constexpr Duration kSettling = 1750ms;  // after a word, until the date has passed the last read
 
 // What oscillators can gain on the date in that time.
 constexpr Duration gain(Duration age) { return age / 10'000; }
@@ -30,7 +31,7 @@ struct Scene {
   void set_wall(Duration after_cut) {
     stall.carried = stall.wall = stall.clocks.usual = kCut + after_cut;
   }
-  void vouch(Word word, Duration ago = 2s) {
+  void vouch(Word word, Duration ago = kSettling + 1s) {
     stall.word = word;
     stall.vouched = ago;
   }
@@ -178,10 +179,10 @@ TEST(Decide, FollowsTheTable) {
 
     {"no host survived a long outage", 1h, 5s, {no_host}, begins_at(1h + 5s)},
     {"nor a short one", 10s, 5s, {no_host}, waits(kBound - 15s)},
-    {"the word is new", 1h, 5s, {vouched(Word::hosts_gone, 400ms)}, waits(600ms + gain(1h + 5s))},
+    {"the word is new", 1h, 5s, {vouched(Word::hosts_gone, 400ms)}, waits(kSettling - 400ms + gain(1h + 5s))},
     {"the word never lengthens the wait", 10s, 5s, {no_host, walls_in_1970}, waits(kWait + 45s)},
     {"the wall clocks ran true", 10s, 5s, {trust}, begins_at(15s)},
-    {"that word is new", 10s, 5s, {trust_just_now}, waits(1s + gain(15s))},
+    {"that word is new", 10s, 5s, {trust_just_now}, waits(kSettling + gain(15s))},
     {"a server still reads", 1h, 5s, {word_beside_a_reader}, waits(kWait - 5s + gain(1h + 5s))},
     {"they carry a lead", 10s, 5s, {trust, leads_by_an_hour}, begins_at(1h + 15s)},
     {"few disks hold a span", 10s, 5s, {trust, few_carry}, waits(kBound - 15s)},
@@ -209,7 +210,7 @@ TEST(Decide, FollowsTheTable) {
     {"a disk that gave way had later frames", 1h, 5s, {other_disk_until(1h), no_host},
      waits(kBound - 5s)},
     {"a day's backup may have missed a long stop", 24h, 0s, {trust}, waits(gain(24h) - 1s)},
-    {"a cluster on one machine has none", 24h, 0s, {vouched(Word::hosts_gone_no_backups, 1s)},
+    {"a cluster on one machine has none", 24h, 0s, {vouched(Word::hosts_gone_no_backups, kSettling)},
      begins_at(24h)},
     {"no other clock bears the servers' out", 1h, 5s, {no_other_clock, no_host},
      waits(kWait - 5s + gain(1h + 5s))},
@@ -219,7 +220,7 @@ TEST(Decide, FollowsTheTable) {
     {"they are 10 s behind another", 1h, 5s, {one_clock_at(1h + 15s), no_host},
      waits(9s + gain(1h + 5s))},
     {"that is waited out, and leaves no lead", 1h, 20s,
-     {one_clock_at(1h + 30s), vouched(Word::hosts_gone, 12s)}, begins_at(1h + 20s)},
+     {one_clock_at(1h + 30s), vouched(Word::hosts_gone, 13s)}, begins_at(1h + 20s)},
     {"so is the clock of one host in two", 1h, 0s, {one_clock_at(9h)}, waits(kWait + 8h + gain(1h))},
     {"also on a word", 1h, 0s, {one_clock_at(9h), no_host},
      waits(8h - 1s + gain(1h))},

@@ -7,6 +7,7 @@
 #include "protocol/server/bodies.h"
 #include "protocol/server/scope_watch.h"
 #include "protocol/steering/rule.h"
+#include "protocol/steering/stored_frame.h"
 
 namespace sc::test {
 namespace {
@@ -44,12 +45,26 @@ TEST(LargestMessages, TheOthersAboutTimeFitABody) {
   EXPECT_LE(size_of(Joined{}), kLargestBody);
   Frame news{.anchors = ids(kMostAnchors)};
   news.timelines.emplace_back().rows.resize(kMostAnchorsPerSite);
+  news.permits = {.scopes = {{.birth = {{.pins = {{}}}}}}};  // a scope's own frames have none
   EXPECT_LE(size_of(Claim{.news = news}), kLargestBody);
+  const Birth birth{.pins = std::vector<Birth::FirstPin>(kMostSites * kFewestAnchorsPerSite)};
+  EXPECT_LE(size_of(TetherRequest{.birth = birth}), kLargestBody);
   PollReply reply;
   reply.answers.resize(kScopes.size());
   reply.in_own_eras.resize(kScopes.size());
   reply.machines.resize(kMostServers);
   EXPECT_LE(size_of(reply), kLargestBody);
+}
+
+TEST(LargestMessages, AFrameFitsThePayloadWhileEveryScopeIsBorn) {
+  Frame frame{.anchors = ids(kMostAnchors), .permits = Permits{}};
+  frame.timelines.emplace_back().rows.resize(kMostRows);
+  const Birth birth{.pins = std::vector<Birth::FirstPin>(kFewestAnchorsPerSite)};
+  frame.permits->scopes.resize(2 * kMostSites, {.birth = birth});
+  frame = fullest(frame);
+  // Names that have left the roster keep only their keys, and a frame may add a birth for all.
+  frame.permits->scopes.resize(kMostListedScopes + 2 * kMostSites);
+  EXPECT_LE(payload_of(frame).size(), kLargestPayload);
 }
 
 TEST(LargestMessages, AHeartbeatFitsItsFragments) {

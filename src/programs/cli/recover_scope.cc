@@ -16,9 +16,14 @@ namespace sc::cli {
 namespace {
 
 OwnScope scope_in(const ClusterView& view, const RecoverOptions& options) {
-  if (view.roster.settings.feature_level < kOwnScopesLevel) {
-    stop(ExitCode::failed, "below feature level {} only the whole cluster can be recovered",
-         kOwnScopesLevel);
+  if (!view.roster.settings.has_own_steerers()) {
+    stop(ExitCode::failed,
+         "until every server is upgraded, only the whole cluster can be recovered");
+  }
+  if (view.roster.settings.has_base_pins() && word_of(options) != Word::none) {
+    stop(ExitCode::failed,
+         "a site or region that has lost its time takes it from the cluster's, and needs no word "
+         "about its hosts; leave out --site and --region if the cluster has lost its time too");
   }
   const Scope kind = options.site ? Scope::site : Scope::region;
   const std::string name = options.site.value_or(options.region.value_or(""));

@@ -50,6 +50,14 @@ void Roster::declare_sites_of_one() {
   }
 }
 
+Roster Roster::of_scope(Scope scope, ScopeId id) const {
+  Roster own = *this;
+  std::erase_if(own.members, [&](const Member& member) {
+    return settings.scopes_of(member.site_id())[scope] != id;
+  });
+  return own;
+}
+
 Roster Roster::with(Settings changed) const {
   Roster next{version, std::move(changed), members};
   if (settings.feature_level < kDeclaredSitesLevel &&

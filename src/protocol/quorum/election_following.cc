@@ -70,6 +70,7 @@ void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
   last_leader_.sender = sender;
   last_leader_.epoch = epoch;
   last_leader_.beat = heartbeat.beat;
+  last_leader_.committed_through = heartbeat.committed_through;
   last_leader_.successors = heartbeat.successors;
   last_leader_.transferee = heartbeat.transferee;
   last_leader_.outage = heartbeat.outage.cause;

@@ -15,12 +15,12 @@ constexpr Duration kBehindWorthTelling = 2s;
 Duration carried_excess(const Era& era) { return 3 * era.refuse; }
 
 // The date leaves that excess out, so it takes this long to pass a read that has ended.
-Duration settling(const Era& era) { return carried_excess(era) + era.refuse; }
+Duration settling(const Era& era) { return carried_excess(era) + era.refuse + scopes_spread(era); }
 
 // No span can be read after this, with 2% for the fastest counter within the limits, and the date
 // has passed the last read.
 Duration wait_after(const Era& era, Duration hold) {
-  return (era.readable_for() + hold) / 50 * 51 + settling(era);
+  return (permit_length(era) + hold + era.readable_for()) / 50 * 51 + settling(era);
 }
 
 // How far stamps may have led the date, where the disks hold an era but not its lead.

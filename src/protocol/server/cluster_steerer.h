@@ -6,6 +6,7 @@
 #include "protocol/recovery/eras.h"
 #include "protocol/recovery/saved_horizon.h"
 #include "protocol/server/steerer.h"
+#include "protocol/steering/permits.h"
 
 namespace sc {
 
@@ -22,6 +23,9 @@ class ClusterSteerer final : private Mandate {
 
   void on_reply(ServerId from, ProbeReply reply, LocalTime now) {
     steerer_.on_reply(from, std::move(reply), now);
+  }
+  void on_request(const TetherRequest& request, LocalTime now) {
+    requests_[request.key] = {request, now};
   }
   void on_pause(LocalTime now) { steerer_.on_pause(now); }
   // After each event.
@@ -52,6 +56,8 @@ class ClusterSteerer final : private Mandate {
                                            const std::vector<ProbeReply>& replies);
   bool lacks_a_running_site(const std::vector<ProbeReply>& replies) const;
   bool awaits_sites(const Frame& first, const std::vector<ProbeReply>& replies);
+  void add_permits(const History& history, const std::vector<ProbeReply>& replies, Frame& frame,
+                   Mail& out);
 
   Quorum* quorum_;
   const std::shared_ptr<const Roster>* roster_;
@@ -60,6 +66,7 @@ class ClusterSteerer final : private Mandate {
   Eras eras_;
   SavedHorizon saved_horizon_;
   Duration saved_lead_ = steerer_.frame().lead.value_or(0ns);
+  std::map<ScopeKey, std::pair<TetherRequest, LocalTime>> requests_;  // and when each came
   std::optional<LocalTime> founding_since_;
   std::optional<LocalTime> word_since_;
   std::optional<DownFor> word_;      // an operator's, which came before this round's probes

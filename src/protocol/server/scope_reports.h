@@ -16,6 +16,7 @@ class ScopeReports {
   ScopeReports(ScopeKey key, std::vector<ProbeReply> replies, const Settings& settings);
 
   const std::vector<ProbeReply>& replies() const { return replies_; }
+  const ScopeSpans& spans_of(size_t reply) const { return spans_[reply]; }
   // The newest of which an anchor has a span, in this scope or a wider one. Id 0: none.
   Era era(Scope scope) const;
   // The highest lower edge of the cluster's time that enough servers of one site can read.

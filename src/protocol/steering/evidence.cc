@@ -25,7 +25,7 @@ Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Topolog
     : reports_(std::move(reports)),
       rates_(last.era.rates()),
       topology_(&topology),
-      credit_{last.gap.value_or(SteeringGap{}).end, last.credit} {
+      credit_(last.gap ? Credit{last.gap->end, last.credit, last.gap->aided} : Credit{}) {
   std::set<SiteId> sites;
   for (const Report& report : reports_) {
     nodes_.push_back({report.at, report.site});

@@ -69,8 +69,15 @@ Duration hold_for(const Era& era, const Settings& settings) {
                                            : std::min(2 * settings.takeover_after, kLongestHold);
 }
 
+// The wait for an era grows by as much, so it is a small part of that. But it must outlast a
+// frame's way around the world.
+Duration permit_length(const Era& era) {
+  return std::clamp<Duration>(era.readable_for() / 100, 2500ms, 10s);
+}
+
 ClusterTime beyond_reads(const Era& era, ClusterTime horizon) {
-  return horizon + era.rates().cluster_per_real.most(era.readable_for()) + era.refuse;
+  return horizon + permit_length(era) + era.rates().cluster_per_real.most(era.readable_for()) +
+         era.refuse + scopes_spread(era);
 }
 
 }  // namespace sc

@@ -14,7 +14,7 @@
 #include "common/time/link.h"
 #include "common/time/span.h"
 #include "common/wire/codec.h"
-#include "protocol/cluster/roster.h"
+#include "protocol/cluster/scope_table.h"
 
 namespace sc {
 
@@ -57,6 +57,9 @@ struct Row {
   std::optional<Bound> legacy;  // pins on oscillators that have no row any more
   // The part of `legacy` that comes from frames after the frame's gap.
   std::optional<Limit> since_gap;
+  // What the pins from before that gap allow, if that is known apart from the pin itself. A permit
+  // may keep a pin wider than they do. Only a scope's own steerer needs it, so it is never sent.
+  std::optional<Limit> before_gap;
   // The policy's notes, which the check never reads.
   Duration reserve{};  // the half-width when every site last reported
   Duration skew{};     // how far the center lies from where the links' midpoints put it
@@ -100,11 +103,69 @@ struct SteeringGap {
   // Old pins have been allowed for up to this time at least. No resumed pin's lower edge is lower.
   ClusterTime allowed;
   ClusterTime end;  // old frames have horizons up to this, and resumed ones above it
+  // Resumed pins may rest on `Report::near_wider`, which leaves no room to free. It is never sent.
+  bool aided = false;
 
   bool operator==(const SteeringGap&) const = default;
   void fields(auto& visit) { visit(known, shown, allowed, end); }
   bool valid() const {
     return plausible(known) && plausible(shown) && plausible(allowed) && plausible(end);
+  }
+};
+
+// A narrower bound than the offset on how far a scope strays, and from another scope than the
+// cluster if it likes.
+struct Tether {
+  ScopeKey wider;
+  Duration grant{};               // for pins under this permit
+  std::optional<Duration> bound;  // for all pins so far, if that is known
+  ClusterTime ties_from;          // by then every permit that allowed more has lapsed
+
+  bool operator==(const Tether&) const = default;
+  void fields(auto& visit) { visit(wider, grant, bound, ties_from); }
+  bool valid() const {
+    return grant >= 0ns && grant < 24h && bound.value_or(grant) >= grant &&
+           bound.value_or(grant) < 24h && plausible(ties_from);
+  }
+};
+
+// The pins with which the cluster's steerer has begun a scope's time.
+struct Birth {
+  struct FirstPin {
+    Instant at;
+    Span span;
+    Duration reserve{};
+
+    void fields(auto& visit) { visit(at, span, reserve); }
+    bool valid() const { return plausible(at.ticks) && plausible(span) && !span.crossed(); }
+  };
+
+  ClusterTime horizon;
+  Duration hold{};
+  std::vector<FirstPin> pins;
+
+  void fields(auto& visit) { visit(horizon, hold, pins); }
+  bool valid() const { return plausible(horizon) && hold >= 0ns && hold <= kLongestHold; }
+};
+
+struct ListedScope {
+  ScopeKey key;
+  std::optional<Tether> tether;
+  std::optional<Birth> birth;  // for a while after it
+
+  void fields(auto& visit) { visit(key, tether, birth, later()); }
+};
+
+// What a frame of the cluster allows the steerers of sites and regions. See permits.h.
+struct Permits {
+  ClusterTime mark;        // the time had passed this when the frame was made
+  Duration offset{};       // how far their pins may lie from the cluster's time
+  ClusterTime rises_from;  // the offset may rise by the slew since this
+  std::vector<ListedScope> scopes;
+
+  void fields(auto& visit) { visit(mark, offset, rises_from, scopes, later()); }
+  bool valid() const {
+    return plausible(mark) && offset >= 0ns && offset < 24h && plausible(rises_from);
   }
 };
 
@@ -120,17 +181,18 @@ struct Frame {
   Duration hold{};                // of this frame's own pins, in ticks
   std::vector<ServerId> anchors;  // whom the steerer means to pin, and so whom to poll
   std::vector<Timeline> timelines;
-  // D: every pin of a narrower scope so far, padded by this, covers its anchor's cluster pin. It
-  // never falls, and rises no faster than `raised_offset`, so that lost frames can be allowed for.
+  // The padding: no pin of a narrower scope so far lies further from the cluster's time.
   Duration scope_offset{};
-  bool has_every_scope = false;  // a scope without a timeline has never been pinned in this era
+  // A scope that has no timeline, and isn't listed in `permits`, has never been pinned in this era.
+  bool has_every_scope = false;
   // Rows are complete without it.
   std::optional<SteeringGap> gap;
   // Of an opened frame, and never sent: how much room every limit so far has left the old pins.
   Duration credit{};
   // Of the cluster's time over the anchors' usual wall clock. Releases up to 0.5.0 don't say.
   std::optional<Duration> lead;
-  bool lead_disputed = false;  // half of the anchors show a smaller one
+  bool lead_disputed = false;      // half of the anchors show a smaller one
+  std::optional<Permits> permits;  // releases up to 0.6.0 give none
 
   const Timeline* timeline(Scope scope, ScopeId id) const;
   // Whether this frame made the row's pin.
@@ -143,7 +205,7 @@ struct Frame {
 
   void fields(auto& visit) {
     visit(era, horizon, saved_horizon, not_before, hold, anchors, timelines,
-          later(scope_offset, has_every_scope, gap, lead, lead_disputed));
+          later(scope_offset, has_every_scope, gap, lead, lead_disputed, permits));
   }
   bool valid() const {
     return plausible(horizon) && plausible(saved_horizon) && plausible(not_before) && hold >= 0ns &&
@@ -159,8 +221,12 @@ Duration raised_offset(const Frame& frame, ClusterTime horizon);
 Duration offset_for(const Era& era, Duration half_width);
 // How long the pins of a frame hold.
 Duration hold_for(const Era& era, const Settings& settings);
-// Above every read that pins up to `horizon` can lead to. Once a sound lower edge has passed it, no
-// such read succeeds any more.
+// For how long past its mark a frame of the cluster permits pins in narrower scopes.
+Duration permit_length(const Era& era);
+// How far their reads can be above the cluster's time, and below it, together.
+inline Duration scopes_spread(const Era& era) { return 3 * era.refuse; }
+// Above every read that frames up to `horizon` can lead to, in any scope. Once a sound lower edge
+// has passed it, no such read succeeds any more.
 ClusterTime beyond_reads(const Era& era, ClusterTime horizon);
 
 // A committed pin, as its anchor is told of it. It stays true for its whole era.

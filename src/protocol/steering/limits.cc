@@ -103,24 +103,30 @@ Limit Proofs::by_own_pin(ClusterTime horizon) const {
 // them. So whatever fits all of those, padded alike, fits the scope's. It needs nothing of the
 // scope itself, which can therefore always go on.
 Limit Proofs::by_cluster() const {
-  if (line_->scope == Scope::cluster) return kNothingProved;
+  if (line_->scope == Scope::cluster)
+    return evidence_->reports()[report_].near_wider.value_or(kNothingProved);
   return evidence_->near_cluster(report_).value_or(kNothingProved);
 }
 
-// By an operator's word on the frame's gap. Whatever allows for old pins up to its end leaves the
-// real ones the credit to spare. Not so `by_cluster`, whose limit has had the credit already.
-Limit Proofs::by_word(ClusterTime horizon) const {
-  const auto [end, credit] = evidence_->credit();
-  if (credit == 0ns || horizon > end) return kNothingProved;
-  Limit limit = looser(by_estimates(end), by_own_pin(end));
-  if (limit.highest_earliest != kNothingProved.highest_earliest) limit.highest_earliest += credit;
-  if (limit.lowest_latest != kNothingProved.lowest_latest) limit.lowest_latest -= credit;
-  return limit;
+// Whatever allows for old pins up to the gap's end leaves the real ones a word's credit to spare.
+// Not so `by_cluster`, nor any pin or span that has followed from it.
+std::optional<Limit> Proofs::before_gap() const {
+  const auto [end, credit, aided] = evidence_->credit();
+  if (end == ClusterTime{}) return std::nullopt;
+  const Rates& rates = evidence_->rates();
+  Limit limit = aided ? kNothingProved : looser(by_estimates(end), by_own_pin(end));
+  if (own_ && own_->before_gap)
+    limit = looser(limit, after(*own_->before_gap, since_own_, holding(*own_, end, rates), rates));
+  if (limit.highest_earliest == kNothingProved.highest_earliest ||
+      limit.lowest_latest == kNothingProved.lowest_latest)
+    return std::nullopt;
+  return Limit{limit.highest_earliest + credit, limit.lowest_latest - credit};
 }
 
 Bound Proofs::unknown_up_to(ClusterTime horizon) const {
-  const Limit unaided = looser(looser(by_estimates(horizon), by_own_pin(horizon)), by_cluster());
-  return {looser(unaided, by_word(horizon)), horizon};
+  const Limit limit = looser(looser(by_estimates(horizon), by_own_pin(horizon)), by_cluster());
+  const auto old = horizon <= evidence_->credit().up_to ? before_gap() : std::nullopt;
+  return {looser(limit, old.value_or(limit)), horizon};
 }
 
 Bound Proofs::moved(const Row& row, const Bound& bound) const {

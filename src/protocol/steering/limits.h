@@ -29,13 +29,14 @@ class Proofs {
   Limit at_best(const Row& row, const Bound& bound) const;
   // The same for any pins up to `horizon`, of which nothing else is known.
   Bound unknown_up_to(ClusterTime horizon) const;
+  // What those from before the frame's gap allow, with the credit of any word on that.
+  std::optional<Limit> before_gap() const;
 
  private:
   Limit direct(const Row& row, const Bound& bound) const;
   Limit by_estimates(ClusterTime horizon) const;
   Limit by_own_pin(ClusterTime horizon) const;
   Limit by_cluster() const;
-  Limit by_word(ClusterTime horizon) const;
 
   const Timeline* line_;
   const Evidence* evidence_;

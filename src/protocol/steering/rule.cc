@@ -47,6 +47,10 @@ Result<> check_pins(const Timeline& line, const Evidence& evidence,
     if (choice.pin.crossed()) return fail("a pin's edges cross");
     if (line.empty() && choice.pin.earliest < line.not_before)
       return fail("a first pin is not above the reads before it");
+    const auto& permitted = evidence.reports()[choice.report].permitted;
+    if (permitted && (choice.pin.earliest > permitted->highest_earliest ||
+                      choice.pin.latest < permitted->lowest_latest))
+      return fail("a pin is further from the wider time than its permit allows");
     const auto limit = Proofs(line, evidence, choice.report).allowed();
     if (!limit) return fail("a report is unrelated to the earlier pins");
     if (choice.pin.earliest > limit->highest_earliest || choice.pin.latest < limit->lowest_latest)
@@ -115,6 +119,7 @@ class Advance {
             .at = report.at,
             .pin = choice.pin,
             .own = {{choice.pin.latest, choice.pin.earliest}, horizon},
+            .before_gap = report.permitted ? proofs.before_gap() : std::nullopt,
             .reserve = choice.reserve,
             .skew = choice.skew};
     const Row* before = last_->row(report.at.oscillator);
@@ -222,7 +227,7 @@ void open_gap(Frame& frame, ClusterTime until) {
   frame.horizon = end;
   for (Timeline& line : frame.timelines) {
     line.lost_until = end;
-    for (Row& row : line.rows) row.since_gap.reset();
+    for (Row& row : line.rows) row.since_gap = row.before_gap = std::nullopt;
   }
 }
 
@@ -285,7 +290,9 @@ Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan
   next.has_every_scope = last.has_every_scope;
   next.gap = last.gap;
   for (const Choice& choice : plan.timelines.front()) {
-    if (next.gap) next.gap->allowed = std::min(next.gap->allowed, choice.pin.earliest);
+    if (!next.gap) continue;
+    next.gap->allowed = std::min(next.gap->allowed, choice.pin.earliest);
+    next.gap->aided |= evidence.reports().at(choice.report).near_wider.has_value();
   }
   const Duration offset = offset_in_force(last, plan.timelines.front());
   size_t rows = 0;

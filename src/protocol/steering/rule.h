@@ -13,8 +13,8 @@
 
 namespace sc {
 
-// So many fit the register's payload.
-inline constexpr size_t kMostRows = 350;
+// So many fit the register's payload, beside the permits.
+inline constexpr size_t kMostRows = 270;
 
 // All that is known of an era so far.
 struct History {

@@ -55,11 +55,9 @@ Duration host_hop(const Settings& settings, Duration poll, const LocalTrip& trip
 Duration frame_age(const Roster& roster, const Geography& geography,
                    const std::vector<std::string>& sites) {
   const Settings& settings = roster.settings;
-  const bool own_steerer = settings.feature_level >= kOwnScopesLevel;
   Duration trip{};
   for (const SitePair& pair : geography.pairs) {
-    if (!own_steerer || (has(sites, pair.site_a) && has(sites, pair.site_b)))
-      trip = std::max(trip, pair.round_trip);
+    if (has(sites, pair.site_a) && has(sites, pair.site_b)) trip = std::max(trip, pair.round_trip);
   }
   // A pin is about its steerer's longest round trip old when it arrives, and serves until the next.
   return drift(trip + std::max(settings.frame_period, trip) / 2, settings.slew_ppm);

@@ -7,7 +7,12 @@ namespace sc {
 ScopeWords::ScopeWords(const ScopeWord& word) : named_(true), open_{{word.key, {word}}} {}
 
 ScopeWords::ScopeWords(Word word, Duration down_for, const ClusterView& view) {
-  if (view.roster.settings.feature_level < kOwnScopesLevel) return;
+  if (!view.roster.settings.has_own_steerers()) return;
+  // A scope with base pins has the cluster's eras, so it takes only a word about its own gap.
+  if (view.roster.settings.has_base_pins()) {
+    if (ends_old_spans(word)) return;
+    word = Word::none;
+  }
   if (word == Word::none && down_for == 0ns) return;
   for (const Member& member : view.roster.members) {
     const auto beside = [&](const Member& other) {

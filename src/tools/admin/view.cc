@@ -101,11 +101,9 @@ void add_scope_warnings(const ClusterView& view, std::vector<std::string>& warni
 
 void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& warnings) {
   std::set<std::string> versions;
-  std::set<uint32_t> levels;
   bool keys_differ = false;
   for (const auto& [id, status] : view.statuses) {
     versions.insert(status.version);
-    levels.insert(status.feature_level == kFeatureLevel ? kFoundingLevel : status.feature_level);
     keys_differ = keys_differ || status.keys != view.statuses.begin()->second.keys;
   }
   if (versions.size() > 1) {
@@ -114,15 +112,6 @@ void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& war
   }
   if (auto outdated = outdated_servers_warning(view)) warnings.push_back(std::move(*outdated));
   if (keys_differ) warnings.emplace_back("servers are at different steps of a rotation of keys");
-  if (view.statuses.size() == view.roster.members.size() && !levels.empty() &&
-      *levels.begin() > view.roster.settings.feature_level) {
-    warnings.push_back(
-        fmt::format("every server offers feature level {0}; once you won't roll back, run "
-                    "`spanclock settings set --feature-level {0}`",
-                    *levels.begin()));
-    if (view.roster.settings.feature_level < kDatedErasLevel)
-      warnings.back() += "; until then, no era begins without an operator";
-  }
 }
 
 // It is no wait, since the cluster goes on, and narrows by itself too.

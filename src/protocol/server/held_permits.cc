@@ -1,0 +1,38 @@
+#include "protocol/server/held_permits.h"
+
+#include <utility>
+
+namespace sc {
+
+void HeldPermits::offer(const Frame& frame, bool is_new, const Quorum& quorum,
+                        const PerScope<ScopeId>& ids) {
+  // A new steerer commits the inherited frame again, under its own epoch.
+  if (std::exchange(offered_in_, quorum.epoch()) == quorum.epoch() && !is_new) return;
+  offered_.reset();
+  // A frame that comes from disks may have lost to a rival, which gave the scopes other births.
+  if (quorum.payload_incomplete() || !frame.permits) return;
+  offered_ = {.position = quorum.position(), .ids = ids};
+  for (const Scope scope : {Scope::region, Scope::site})
+    offered_->permits[scope] = permit_in(frame, {scope, ids[scope]});
+  for (const auto& [key, tether, birth] : frame.permits->scopes) {
+    if (!birth || ids[key.scope] != key.id) continue;
+    for (const auto& [at, span, reserve] : birth->pins) {
+      offered_->first.pins.push_back({.scope = key.scope,
+                                      .id = key.id,
+                                      .era = frame.era,
+                                      .at = at,
+                                      .span = span,
+                                      .hold = birth->hold,
+                                      .horizon = birth->horizon,
+                                      .reserve = reserve});
+    }
+  }
+}
+
+Pins HeldPermits::take_committed(const Quorum& quorum) {
+  if (!offered_ || !quorum.committed(offered_->position)) return {};
+  held_ = *std::exchange(offered_, std::nullopt);
+  return std::exchange(held_.first, {});
+}
+
+}  // namespace sc

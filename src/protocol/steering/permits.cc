@@ -1,0 +1,146 @@
+#include "protocol/steering/permits.h"
+
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include "protocol/cluster/witnesses.h"
+
+namespace sc {
+namespace {
+
+auto* find_listed(auto& permits, ScopeKey key) {
+  const auto found = std::ranges::find(permits.scopes, key, &ListedScope::key);
+  return found == permits.scopes.end() ? nullptr : &*found;
+}
+
+// It stops at half of the refusal limit, so that a scope can be read even if all frames are lost.
+Duration risen(Duration offset, const Era& era, ClusterTime from, ClusterTime to) {
+  const Duration rise = std::max(to - from, 0ns) / 1'000'000 * era.slew_ppm;
+  return std::max(offset, std::min(offset + rise, era.refuse / 2));
+}
+
+// Leaves the narrower scopes free, at the widths that the cluster's links call for.
+Duration wanted_offset(const Frame& frame) {
+  Duration widest{};
+  for (const Row& row : frame.timelines.front().rows) widest = std::max(widest, row.reserve);
+  return offset_for(frame.era, widest + frame.era.rates().parting(frame.hold) / 2);
+}
+
+// The highest lower edge that enough of one site's pins bear out.
+ClusterTime mark_of(const Frame& frame, const Roster& roster) {
+  std::vector<Testimony<ClusterTime>> edges;
+  for (const Row& row : frame.timelines.front().rows) {
+    if (frame.is_fresh(row)) edges.push_back({row.site, row.anchor, row.pin.earliest});
+  }
+  return strongest_borne_out(std::move(edges), std::greater{}, roster).value_or(ClusterTime{});
+}
+
+// Lost frames may have raised the offset, and granted any tether. The offset itself stays, or else
+// a second gap from other disks would allow for less than this history has permitted.
+void allow_for_gap(const Frame& last, Frame& next) {
+  Permits& permits = *next.permits;
+  const Duration most = last.horizon == ClusterTime{}
+                            ? next.era.refuse / 2
+                            : risen(last.scope_offset, next.era, permits.rises_from, next.gap->end);
+  next.scope_offset = std::max(next.scope_offset, most);
+  permits.rises_from = std::max(permits.rises_from, next.gap->end);
+  for (ListedScope& scope : permits.scopes) {
+    scope.birth.reset();
+    if (!scope.tether) continue;
+    scope.tether->bound.reset();
+    scope.tether->ties_from = permits.rises_from + permit_length(next.era);
+  }
+}
+
+// `lapsed` is past the expiry of every earlier permit.
+void take_request(const TetherRequest& request, ClusterTime lapsed, ListedScope& scope) {
+  if (!scope.tether || scope.tether->wider != request.wider) {
+    scope.tether = {.wider = request.wider, .grant = request.grant, .ties_from = lapsed};
+    return;
+  }
+  Tether& tether = *scope.tether;
+  if (request.tie && request.tie->after > tether.ties_from)
+    tether.bound = std::min(tether.bound.value_or(Duration::max()),
+                            std::max(request.tie->distance, tether.grant));
+  if (request.grant < tether.grant) tether.ties_from = lapsed;
+  tether.grant = request.grant;
+  if (tether.bound) tether.bound = std::max(*tether.bound, tether.grant);
+}
+
+void follow_roster(const Roster& roster, Frame& next) {
+  std::set<ScopeKey> present;
+  for (const Member& member : roster.members) {
+    const PerScope<ScopeId> ids = roster.settings.scopes_of(member.site_id());
+    for (const Scope scope : kScopes) present.insert({scope, ids[scope]});
+  }
+  std::vector<ListedScope>& listed = next.permits->scopes;
+  const bool full = listed.size() > kMostListedScopes;
+  const auto gone = [&](const ListedScope& scope) { return full && !present.contains(scope.key); };
+  if (std::erase_if(listed, gone) > 0) next.has_every_scope = false;
+  for (ListedScope& scope : listed) {
+    if (!present.contains(scope.key)) scope = {scope.key};
+    // A site that has moved to another region has no span of the last.
+    if (scope.tether && scope.tether->wider.scope == Scope::region &&
+        roster.settings.scopes_of(scope.key.id)[Scope::region] != scope.tether->wider.id)
+      scope.tether.reset();
+  }
+}
+
+}  // namespace
+
+Permit permit_in(const Frame& frame, ScopeKey key) {
+  const ListedScope* listed = find_listed(*frame.permits, key);
+  return Permit{.era = frame.era,
+                .mark = frame.permits->mark,
+                .hold = frame.hold,
+                .offset = frame.permits->offset,
+                .padding = frame.scope_offset,
+                .tether = listed != nullptr ? listed->tether : std::nullopt,
+                .unborn = listed == nullptr && frame.has_every_scope};
+}
+
+void take_birth(const TetherRequest& request, Frame& next) {
+  const Tether tether{.wider = request.wider, .grant = request.grant, .bound = request.grant};
+  next.permits->scopes.push_back({request.key, tether, request.birth});
+}
+
+void renew_permits(const History& history, const std::vector<TetherRequest>& requests,
+                   const Roster& roster, Frame& next) {
+  const Frame& last = history.frame;
+  const ClusterTime mark = mark_of(next, roster);
+  if (last.timelines.empty() && !history.lost_until) {
+    next.scope_offset = std::max(next.scope_offset, wanted_offset(next));
+    next.permits = {.mark = mark, .offset = next.scope_offset, .rises_from = mark};
+    return;
+  }
+  next.permits =
+      last.permits.value_or(Permits{.offset = last.scope_offset, .rises_from = last.horizon});
+  if (history.lost_until) allow_for_gap(last, next);
+  Permits& permits = *next.permits;
+  for (ListedScope& scope : permits.scopes) {
+    if (scope.birth && scope.birth->horizon + permit_length(next.era) < permits.mark)
+      scope.birth.reset();
+  }
+
+  Duration wanted = wanted_offset(next);
+  const ClusterTime lapsed = permits.rises_from + permit_length(next.era);
+  for (const TetherRequest& request : requests) {
+    if (request.era != next.era.id) continue;
+    const bool unborn = permit_in(next, request.key).unborn;
+    if (unborn && request.birth) take_birth(request, next);
+    if (unborn || request.birth) continue;
+    wanted = std::max(wanted, request.offset);
+    if (find_listed(permits, request.key) == nullptr) permits.scopes.push_back({request.key});
+    take_request(request, lapsed, *find_listed(permits, request.key));
+  }
+  follow_roster(roster, next);
+
+  permits.offset =
+      std::clamp(wanted, permits.offset, risen(permits.offset, next.era, permits.rises_from, mark));
+  permits.mark = std::max(permits.mark, mark);
+  permits.rises_from = std::max(permits.rises_from, mark);
+  next.scope_offset = std::max(next.scope_offset, permits.offset);
+}
+
+}  // namespace sc

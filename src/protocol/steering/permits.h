@@ -1,0 +1,94 @@
+#pragma once
+
+// How the cluster's frames keep each site and region near the cluster's time, so that a scope which
+// has lost its history can start again from that. The rules are those of spec/leases.md.
+//
+// A scope's steerer needs a *permit* for each pin: a recent committed frame of the cluster. That
+// says how far from the wider time the pin may lie, and how far all earlier pins can have lain.
+
+#include <optional>
+#include <vector>
+
+#include "protocol/steering/rule.h"
+
+namespace sc {
+
+inline constexpr ScopeKey kClusterKey{Scope::cluster, kClusterScope};
+
+// Names that have left the roster stay listed while there is room, so that new ones can be born.
+inline constexpr size_t kMostListedScopes = 3 * kMostSites;
+
+// One scope's part of a committed frame.
+struct Permit {
+  Era era;
+  ClusterTime mark;
+  Duration hold{};  // the longest
+  Duration offset{};
+  Duration padding{};
+  std::optional<Tether> tether;
+  bool unborn = false;  // it permits no pin, but the scope may offer its first to the cluster
+
+  // It serves for a report whose span of the cluster's time ends by then.
+  ClusterTime expiry() const { return mark + permit_length(era); }
+  // What two sound counters can part by in a hold. A pin's edges may stray by so much more.
+  Duration spare() const { return era.rates().parting(hold); }
+
+  void fields(auto& visit) { visit(era, mark, hold, offset, padding, tether, unborn, later()); }
+  bool valid() const {
+    return plausible(mark) && hold >= 0ns && hold <= kLongestHold && offset >= 0ns &&
+           padding >= offset && padding < 24h;
+  }
+};
+
+// The frame must have its permits.
+Permit permit_in(const Frame& frame, ScopeKey key);
+
+// What a pin must reach to, so that it lies within `allowed` of a wider time in that span.
+inline Limit within(const Span& wider, Duration allowed, const Permit& permit) {
+  const Duration room = allowed - permit.spare();
+  return {wider.earliest + room, wider.latest - room};
+}
+// The least `allowed` with which this pin does.
+inline Duration need_of(const Span& pin, const Span& wider, const Permit& permit) {
+  return std::max(pin.earliest - wider.earliest, wider.latest - pin.latest) + permit.spare();
+}
+
+// A need rises by less than this in the second that a new grant may take to come.
+inline constexpr Duration kGrantMargin = 500us;
+inline Duration grant_for(Duration need) { return std::max(need, 0ns) + kGrantMargin; }
+
+// From a scope's steerer to the cluster's. It may be lost, repeated or late.
+struct TetherRequest {
+  // At an instant after the cluster's time had passed `after`, no earlier pin of the scope reached
+  // further than `distance` from the wider time.
+  struct Tie {
+    ClusterTime after;
+    Duration distance{};
+
+    void fields(auto& visit) { visit(after, distance); }
+  };
+
+  ScopeKey key;
+  uint64_t era = 0;
+  Duration offset{};  // that it would like
+  ScopeKey wider;
+  Duration grant{};
+  std::optional<Tie> tie;
+  // For a scope that is unborn. These pins keep to the grant, and to an offset of that era.
+  std::optional<Birth> birth;
+
+  void fields(auto& visit) { visit(key, era, offset, wider, grant, tie, birth, later()); }
+  bool valid() const {
+    const auto is_distance = [](Duration length) { return length >= 0ns && length < 24h; };
+    return wider.scope < key.scope && is_distance(offset) && is_distance(grant) &&
+           is_distance(tie.value_or(Tie{}).distance);
+  }
+};
+
+// Lists an unborn scope with the request's first pins.
+void take_birth(const TetherRequest& request, Frame& next);
+// Gives the frame that was made of `history` its permits and its padding.
+void renew_permits(const History& history, const std::vector<TetherRequest>& requests,
+                   const Roster& roster, Frame& next);
+
+}  // namespace sc
