@@ -95,24 +95,37 @@ Reach::Group Reach::group_of(size_t first) const {
   return group;
 }
 
-// One server from outside breaks a tie. The product may choose any, so all must be in reach.
+// The product may choose any server from outside as the outsider, so all must be in reach.
 Reach::Turnout Reach::turnout(const Group& group, const Layout& layout, SiteIndex site,
                               Scope scope) const {
+  constexpr ServerId kOutsider = ServerId{1} << 40;
   const ScopeId id = scopes_of(site, sites_)[scope];
   Turnout votes;
+  std::map<ScopeId, std::vector<ServerId>> by_site;
+  ServerId outsider = 0;
+  bool outsider_reached = true;
+  bool outsider_sure = true;
   for (const auto& [server, scopes] : layout) {
     const auto member = std::ranges::lower_bound(members_, server, {}, &Server::id);
     const bool reached = member != members_.end() && member->id == server &&
                          group.reaches[member - members_.begin()];
     if (id != 0 && scopes[scope] == id) {
-      ++votes.servers;
-      votes.reached += reached ? 1 : 0;
-      votes.sure += reached && !member->unsure[scope] ? 1 : 0;
+      by_site[scopes[Scope::site]].push_back(server);
+      votes.list.servers.push_back(server);
+      if (reached) votes.reached.push_back(server);
+      if (reached && !member->unsure[scope]) votes.sure.push_back(server);
     } else {
-      votes.outsider = votes.outsider.value_or(true) && reached;
-      votes.outsider_sure &= reached && !member->unsure.cluster();
+      outsider = kOutsider;
+      outsider_reached &= reached;
+      outsider_sure &= reached && !member->unsure.cluster();
     }
   }
+  if (by_site.empty()) return votes;
+  if (outsider_reached) votes.reached.push_back(kOutsider);
+  if (outsider_sure) votes.sure.push_back(kOutsider);
+  const auto sites = mapped(by_site, [](const auto& one) { return one.second; });
+  votes.list = own_scopes_ ? VoterList::weighted(sites, outsider)
+                           : VoterList::plain(votes.list.servers, outsider);
   return votes;
 }
 
@@ -120,15 +133,16 @@ bool Reach::has_majority(const Group& group, SiteIndex site, Scope scope) const 
   const auto inside = [&](size_t i) { return share(site, members_[i].site, scope); };
   if (std::ranges::none_of(group.servers, inside)) return false;
   const Turnout present = turnout(group, layout_, site, scope);
-  if (!own_scopes_ || scope == Scope::cluster) return present.most(present.reached, true);
+  if (!own_scopes_ || scope == Scope::cluster) return present.list.is_quorum(present.reached);
   const Turnout cluster = turnout(group, layout_, site, Scope::cluster);
-  const bool seated = cluster.most(cluster.reached, false);
+  const bool seated = cluster.list.is_quorum(cluster.reached);
   // A voter that has restarted counts again by the cluster, by a majority of others, or if all
   // answer.
   const auto enough = [&](const Turnout& votes) {
-    if (votes.servers == 0) return seated && present.all();  // the scope is new
-    return seated ? votes.most(votes.reached, true)
-                  : votes.most(votes.sure, votes.outsider_sure) || votes.all();
+    const VoterList& list = votes.list;
+    if (list.empty()) return seated && present.list.is_full_roll(present.reached);  // it is new
+    return seated ? list.is_quorum(votes.reached)
+                  : list.is_quorum(votes.sure) || list.is_full_roll(votes.reached);
   };
   return enough(present) && std::ranges::all_of(own_scopes_->earlier, [&](const Layout& layout) {
            return enough(turnout(group, layout, site, scope));

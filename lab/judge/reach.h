@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/cluster/voter_list.h"
 #include "scenario/situation.h"
 
 namespace sc::lab {
@@ -71,16 +72,9 @@ class Reach {
   bool has_majority(const Group& group, SiteIndex site, Scope scope) const;
   // The votes of one list that a group can get.
   struct Turnout {
-    int servers = 0;
-    int reached = 0;
-    int sure = 0;
-    std::optional<bool> outsider;  // whether all that may be its outsider are in reach, if any is
-    bool outsider_sure = true;
-
-    bool most(int votes, bool tie) const {
-      return 2 * votes + (tie && outsider.value_or(false) ? 1 : 0) > servers;
-    }
-    bool all() const { return reached == servers && (servers != 2 || outsider.value_or(true)); }
+    VoterList list;  // any server from outside stands for its outsider
+    std::vector<ServerId> reached;
+    std::vector<ServerId> sure;
   };
   Turnout turnout(const Group& group, const Layout& layout, SiteIndex site, Scope scope) const;
 

@@ -2,7 +2,6 @@
 
 #include "../support/fullest.h"
 #include "protocol/cluster/scope_changes.h"
-#include "protocol/cluster/scope_room.h"
 #include "protocol/quorum/transport.h"
 #include "protocol/server/bodies.h"
 #include "protocol/server/scope_watch.h"
@@ -40,7 +39,7 @@ TEST(LargestMessages, TheOthersAboutTimeFitABody) {
   const Pins pins{std::vector<Pin>(kScopes.size())};
   EXPECT_LE(size_of(Probe{.anchors = ids(kMostAnchors), .pins = pins, .rows = ids(kMostRows)}),
             kLargestBody);
-  const VoterList all{ids(kMostServers)};
+  const VoterList all{ids(kMostServers), 1, std::vector<uint16_t>(kMostServers)};
   EXPECT_LE(size_of(Join{.electorate = {.voters = all, .old = all}}), kLargestBody);
   EXPECT_LE(size_of(Joined{}), kLargestBody);
   Frame news{.anchors = ids(kMostAnchors)};
@@ -117,36 +116,62 @@ Roster largest_roster(size_t length) {
   return roster;
 }
 
-TEST(LargestMessages, ARosterIsRefusedOrCanBeFetchedEvenAfterARecoveryOnOneServer) {
-  for (const size_t length : {32, 40, 48, 63}) {
-    const Roster roster = largest_roster(length);
-    ASSERT_TRUE(validate(roster));
-    if (const auto sound = check_scope_room({}, {}, roster); !sound) {
-      EXPECT_GT(length, 32) << sound.error();
-      continue;
-    }
-    quorum::Configuration configuration{.settings = roster.settings};
-    for (const Member& member : roster.members) configuration.seats.push_back({member});
-    for (const bool recovered : {false, true}) {
-      for (quorum::Seat& seat : std::span{configuration.seats}.subspan(1))
-        seat.transition = recovered ? quorum::Transition::leaving : quorum::Transition::staying;
-      configuration.leave_joint();
-      follow_roster(configuration.scopes, configuration.roster(), {1, 1});
-      for (ScopeEntry& entry : configuration.scopes.entries) entry.birth.emplace();
-      ASSERT_TRUE(fits_its_room(configuration.scopes)) << length;
-      EXPECT_LE(quorum::Membership(configuration).pieces().size(), kMostPieces);
-    }
+// The same with every server, site and region renamed.
+Roster renamed(Roster roster, size_t turn) {
+  const auto rename = [&](std::string& name) { name.replace(1, 4, fmt::format("{:04}", turn)); };
+  for (Member& member : roster.members) {
+    rename(member.name);
+    rename(member.site);
   }
+  for (Region& region : roster.settings.regions) {
+    rename(region.name);
+    rename(region.sites.front());
+  }
+  return roster;
 }
 
-TEST(LargestMessages, TheRoomForScopesAllowsForEveryField) {
-  const VoterList one{ids(1)};
-  const Electorate joint{.voters = one, .old = one};
-  const Member member{"s", "p"};
-  ScopeTable table{.entries = {{.name = "r", .electorate = joint, .last = joint}}};
-  const size_t needed = room_needed(table, {0, {.feature_level = kOwnScopesLevel}, {}});
-  table.former = {member};
-  EXPECT_GE(needed + encode(member).size(), encode(fullest(table)).size());
+// No change of voters ever ends, as if each server had been dead when it was removed.
+class LargestTable : public testing::Test {
+ protected:
+  LargestTable() { configuration.scopes.upgraded = true; }
+
+  void replace_all(size_t turn) {
+    const Roster next = renamed(largest_roster(kLongestName), turn);
+    for (quorum::Seat& seat : configuration.seats) seat.transition = quorum::Transition::leaving;
+    for (const Member& member : next.members) configuration.seats.push_back({member});
+    configuration.settings = next.settings;
+    configuration.leave_joint();
+    EXPECT_LE(quorum::Membership(configuration).pieces().size(), kMostPieces);
+    follow_roster(configuration.scopes, next, {1, turn + 1});
+    for (ScopeEntry& entry : configuration.scopes.entries) {
+      ScopeEntry full = entry;
+      full.electorate = full.last = {{}, {ids(1)}, {ids(1)}};
+      full = fullest(full);
+      full.key = entry.key;
+      full.electorate = entry.electorate;
+      full.last = {};
+      entry = full;
+    }
+    EXPECT_LE(quorum::Membership(configuration).pieces().size(), kMostPieces);
+  }
+
+  quorum::Configuration configuration;
+};
+
+TEST_F(LargestTable, IsNotCrowdedWhileTheWholeOfTheLargestRosterIsReplaced) {
+  ASSERT_TRUE(validate(largest_roster(kLongestName)));
+  replace_all(0);
+  replace_all(1);
+  EXPECT_EQ(configuration.scopes.entries.size(), 4 * kMostSites);
+  EXPECT_EQ(configuration.scopes.former.size(), kMostServers);
+  EXPECT_LT(encoded_size(configuration.scopes), kCrowdedTable);
+  EXPECT_EQ(decode<quorum::Configuration>(encode(configuration)).value().scopes,
+            configuration.scopes);
+}
+
+TEST_F(LargestTable, CanBeFetchedHoweverManyChangesNeverEnd) {
+  for (size_t turn = 0; turn < 8; ++turn) replace_all(turn);
+  EXPECT_GE(encoded_size(configuration.scopes), kCrowdedTable);
 }
 
 }  // namespace

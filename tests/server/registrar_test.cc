@@ -5,7 +5,6 @@
 
 #include "common/base/vectors.h"
 #include "protocol/cluster/scope_changes.h"
-#include "protocol/cluster/scope_room.h"
 
 namespace sc {
 namespace {
@@ -26,8 +25,9 @@ class Registering : public testing::Test {
   }
 
   void set_members(const std::vector<std::string>& names) {
-    roster.members =
-        mapped(names, [](const auto& name) { return Member{name, name.substr(0, 1)}; });
+    roster.members = mapped(names, [](const auto& name) {
+      return Member{name, name.substr(0, 1)};
+    });
   }
   void set_time(ClusterTime now) {
     frame.horizon = now + 1s;
@@ -39,6 +39,8 @@ class Registering : public testing::Test {
   bool revise(const std::vector<ScopeReport>& reports = {}) {
     ScopeFacts facts{&roster, &frame, resumed_in};
     facts.missed_scopes_ended = waited;
+    facts.all_upgraded = all_upgraded;
+    facts.silent = silent;
     for (const ScopeReport& report : reports) facts.reports[report.key] = report;
     const auto next = revised(table, facts, {epoch, ++sequence});
     table = next.value_or(table);
@@ -65,42 +67,65 @@ class Registering : public testing::Test {
   Epoch resumed_in = 10;
   uint64_t sequence = 0;
   bool waited = true;  // since the register came from disks
+  bool all_upgraded = false;
+  std::vector<ServerId> silent;
 };
 
-TEST_F(Registering, ARegionThatHasNoRoomIsRefusedUntilEndedOnesAreFreed) {
-  const auto renamed = [&](int turn) {
-    Roster next = roster;
-    next.settings.regions[0].name = fmt::format("{:063}", turn);
-    return next;
+TEST_F(Registering, ARegionWaitsOnlyWhileHundredsOfEndedOnesCrowdTheTable) {
+  const auto is_listed = [&] {
+    return table.find({Scope::region, id_of(roster.settings.regions[0].name)}) != nullptr;
   };
-  const auto end_changes = [&] {
+  int turn = 0;
+  do {
+    roster.settings.regions[0].name = fmt::format("{:063}", ++turn);
     revise();
     revise(mapped(table.entries, [](const ScopeEntry& one) {
       return ScopeReport{one.key, one.electorate.generation, true};
     }));
-  };
-  roster.settings.feature_level = kOwnScopesLevel;
-  int turn = 0;
-  for (; check_scope_room(table, roster, renamed(turn)); ++turn) {
-    roster = renamed(turn);
-    end_changes();
-    ASSERT_NE(table.find({Scope::region, id_of(roster.settings.regions[0].name)}), nullptr);
-  }
-  EXPECT_GT(turn, 100);
-  Roster smaller = roster;
-  smaller.members.pop_back();
-  EXPECT_TRUE(check_scope_room(table, roster, smaller));
-
-  // As release 0.5.0 would have saved them.
-  for (; turn < 250; ++turn) {
-    roster = renamed(turn);
-    end_changes();
-    ASSERT_TRUE(fits_its_room(table));
-  }
+  } while (is_listed() && turn < 1000);
+  EXPECT_GT(turn, 250);
+  EXPECT_LT(turn, 1000);
   set_time(frame.horizon + 1h);
   revise();
-  EXPECT_NE(table.find({Scope::region, id_of(roster.settings.regions[0].name)}), nullptr);
-  EXPECT_TRUE(check_scope_room(table, roster, renamed(turn)));
+  revise();
+  EXPECT_TRUE(is_listed());
+}
+
+TEST_F(Registering, ListsGetWeightsOnceAllServersAreUpgradedAndKeepThem) {
+  revise();
+  EXPECT_TRUE(entry("r").electorate.voters.is_plain());
+  const Electorate of_a = entry("a").electorate;
+  const Electorate of_b = entry("b").electorate;
+  all_upgraded = true;
+  revise();
+  EXPECT_EQ(entry("r").electorate.voters.outsider_votes, 2);
+  EXPECT_THAT(entry("r").electorate.old.all(), servers({"a1", "a2", "a3", "b1", "b2"}));
+  EXPECT_EQ(entry("a").electorate, of_a);
+  EXPECT_EQ(entry("b").electorate, of_b);
+  all_upgraded = false;  // as for a new steerer
+  EXPECT_FALSE(revise());
+}
+
+TEST_F(Registering, ASilentServerIsNotMadeAnOutsiderButStaysOne) {
+  silent = {id_of("a1"), id_of("a2"), id_of("a3"), id_of("c1"), id_of("c3"), id_of("d1")};
+  revise();
+  EXPECT_EQ(entry("b").electorate.voters.outsider, id_of("c2"));
+  silent = {id_of("c2")};
+  EXPECT_FALSE(revise());
+}
+
+TEST_F(Registering, ASiteThatIsDownToOneServerKeepsItsVotersWhileMembersAreAQuorum) {
+  revise();
+  const Electorate before = entry("b").electorate;
+  const auto remove = [&](ServerId server) {
+    std::erase_if(roster.members, [&](const Member& member) { return member.id() == server; });
+    revise();
+  };
+  remove(id_of("b2"));
+  EXPECT_EQ(entry("b").electorate, before);
+  remove(before.voters.outsider);
+  EXPECT_TRUE(entry("b").electorate.voters.empty());
+  EXPECT_EQ(entry("b").electorate.old, before.voters);
 }
 
 TEST_F(Registering, AnEvenSiteGetsAnOutsiderFromItsRegionAndOneThatOnlyVotesHasNoScope) {

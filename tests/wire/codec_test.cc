@@ -56,6 +56,17 @@ TEST(LaterFields, ThatAreCutShortAreAnError) {
   EXPECT_FALSE(decode<Next>(bytes));
 }
 
+TEST(LaterFields, AndListsMayOutgrowSixteenBits) {
+  for (const size_t size : {65'532, 65'533, 65'534, 65'535, 65'536, 300'000}) {
+    const std::vector<Next> two{{1, std::string(size, 'x')}, {2, "after"}};
+    const Bytes bytes = encode(two);
+    EXPECT_EQ(encoded_size(two), bytes.size());
+    EXPECT_EQ(decode<std::vector<Next>>(bytes).value()[0].label, two[0].label);
+    EXPECT_EQ(decode<std::vector<Released>>(bytes).value()[1].count, 2);
+  }
+  EXPECT_FALSE(decode<Bytes>(Bytes{0xff, 0xff, 1, 0, 0, 0, 7})) << "a value has one encoding";
+}
+
 TEST(LaterFields, AreWrittenIntoFixedRoomAlike) {
   const Next next{1, "one", Released{5}, 9};
   std::array<uint8_t, 64> memory{};

@@ -4,6 +4,7 @@
 // A struct takes part through `void fields(auto& visit) { visit(a, b, c); }`, and may add
 // `bool valid() const`, which decoding enforces. Lists and strings have a 16-bit count, optionals
 // a flag byte, and variants an index byte. A struct that may grow ends in `later(...)`.
+// A count of kLongCount or more is written as kLongCount, and then in 32 bits.
 
 #include <algorithm>
 #include <array>
@@ -26,10 +27,14 @@ namespace sc {
 
 static_assert(std::endian::native == std::endian::little);
 
+inline constexpr uint16_t kLongCount = std::numeric_limits<uint16_t>::max();
+
 template <class T>
-concept Number = (std::is_integral_v<T> || std::is_enum_v<T>) && !std::is_same_v<T, bool>;
+concept Number = (std::is_integral_v<T> || std::is_enum_v<T>)&&!std::is_same_v<T, bool>;
 template <class T>
-concept List = requires(T list) { list.resize(1); };
+concept List = requires(T list) {
+  list.resize(1);
+};
 template <class T>
 concept ByteList = List<T> && Number<typename T::value_type> && sizeof(typename T::value_type) == 1;
 
@@ -102,8 +107,8 @@ class EncoderTo {
   }
   template <List T>
   void put(const T& values) {
-    check(values.size() <= std::numeric_limits<uint16_t>::max(), "a list fits its count");
-    put(static_cast<uint16_t>(values.size()));
+    put(short_count(values.size()));
+    put_long_count(values.size());
     if constexpr (ByteList<T>) {
       append(*out_, {reinterpret_cast<const uint8_t*>(values.data()), values.size()});
     } else {
@@ -115,14 +120,28 @@ class EncoderTo {
     put(uint16_t{0});
     const auto put_all = [this](const auto&... values) { this->put_until_blank(values...); };
     if constexpr (std::is_same_v<Out, Ruler>) {
+      const size_t start = out_->used;
       std::apply(put_all, tail.fields);
+      put_long_count(out_->used - start);
     } else {
       const size_t start = written(*out_).size();
       std::apply(put_all, tail.fields);
       const size_t size = written(*out_).size() - start;
-      check(size <= std::numeric_limits<uint16_t>::max(), "later fields fit their count");
-      std::memcpy(&written(*out_)[start - sizeof(uint16_t)], &size, sizeof(uint16_t));
+      const uint16_t count = short_count(size);
+      std::memcpy(&written(*out_)[start - sizeof(count)], &count, sizeof(count));
+      if (count != kLongCount) return;
+      put_long_count(size);
+      const std::span<uint8_t> bytes = written(*out_).subspan(start);
+      std::ranges::rotate(bytes, bytes.end() - sizeof(uint32_t));
     }
+  }
+  static uint16_t short_count(size_t count) {
+    return static_cast<uint16_t>(std::min<size_t>(count, kLongCount));
+  }
+  void put_long_count(size_t count) {
+    if (count < kLongCount) return;
+    check(count <= std::numeric_limits<uint32_t>::max(), "a count fits its 32 bits");
+    put(static_cast<uint32_t>(count));
   }
   void put_until_blank() {}
   void put_until_blank(const auto& first, const auto&... others) {
@@ -141,7 +160,7 @@ class EncoderTo {
     std::visit([this](const auto& held) { this->put(held); }, value);
   }
   template <class T>
-    requires requires(T value, EncoderTo& self) { value.fields(self); }
+  requires requires(T value, EncoderTo& self) { value.fields(self); }
   void put(const T& value) {
     const_cast<T&>(value).fields(*this);  // `fields` serves both directions; nothing is changed
   }
@@ -198,8 +217,7 @@ class Decoder {
   }
   template <List T>
   void get(T& values) {
-    const auto count = take<uint16_t>();
-    require(count <= in_.size());
+    const size_t count = take_count();
     values.resize(ok_ ? count : 0);
     if constexpr (ByteList<T>) {
       std::ranges::copy(in_.first(values.size()), reinterpret_cast<uint8_t*>(values.data()));
@@ -210,8 +228,7 @@ class Decoder {
   }
   template <class... T>
   void get(Later<T...>& tail) {
-    const auto size = take<uint16_t>();
-    require(size <= in_.size());
+    const size_t size = take_count();
     if (!ok_) return;
     const ByteView after = in_.subspan(size);
     in_ = in_.first(size);
@@ -231,7 +248,7 @@ class Decoder {
     ((n++ == index ? get(value.template emplace<T>()) : void()), ...);
   }
   template <class T>
-    requires requires(T value, Decoder& self) { value.fields(self); }
+  requires requires(T value, Decoder& self) { value.fields(self); }
   void get(T& value) {
     value.fields(*this);
     if constexpr (requires { value.valid(); }) require(ok_ && value.valid());
@@ -241,6 +258,16 @@ class Decoder {
     T value{};
     get(value);
     return value;
+  }
+  // Each item takes a byte at least.
+  size_t take_count() {
+    size_t count = take<uint16_t>();
+    if (count == kLongCount) {
+      count = take<uint32_t>();
+      require(count >= kLongCount);
+    }
+    require(count <= in_.size());
+    return count;
   }
 
   ByteView in_;

@@ -5,7 +5,7 @@
 namespace sc {
 
 // The fields that a struct has gained since its format was released: `visit(a, b, later(c, d))`,
-// and `later()` until there are any. They follow a 16-bit count of their bytes. A reader skips
+// and `later()` until there are any. They follow a count of their bytes. A reader skips
 // those that it doesn't know, and leaves blank (empty, absent or zero) those that weren't sent. So
 // new fields go at the end, and blank must mean "as before".
 //

@@ -7,7 +7,6 @@
 #include "programs/cli/fields.h"
 #include "programs/cli/placements.h"
 #include "programs/cli/status_text.h"
-#include "protocol/cluster/scope_room.h"
 #include "tools/admin/text.h"
 
 namespace sc::cli {
@@ -41,7 +40,6 @@ Description describe(const InitOptions& options) {
 
 // Not part of `validate`, by which rosters that are stored already must go on opening.
 void check_startable(const Description& description) {
-  or_reject(check_scope_room({}, {}, description.roster));
   const Roster& roster = description.roster;
   or_reject(check_reach(roster.members));
   check_references(roster.settings.utc_references, roster);

@@ -7,6 +7,7 @@
 
 #include "common/base/random.h"
 #include "common/base/vectors.h"
+#include "common/wire/codec.h"
 
 namespace sc {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 struct Wanted {
   std::string name;
   std::vector<ServerId> servers;
+  std::vector<std::vector<ServerId>> by_site;
   SiteId source = 0;  // one of its sites that gives time, if any does
 };
 
@@ -27,29 +29,33 @@ std::map<ScopeKey, Wanted> scopes_in(const Roster& roster) {
       Wanted& scope = scopes[{kind, id_of(name)}];
       scope.name = name;
       scope.servers.insert(scope.servers.end(), site.second.begin(), site.second.end());
-      std::ranges::sort(scope.servers);
+      scope.by_site.push_back(site.second);
       if (roster.gives_time(id)) scope.source = id;
     };
     add_to(Scope::site, site.first);
     if (const Region* region = roster.settings.region_of(id)) add_to(Scope::region, region->name);
   }
-  std::erase_if(scopes, [](const auto& scope) { return scope.second.source == 0; });
   return scopes;
 }
 
 // The present one stays, since a change costs the scope its frames. Otherwise the nearest is the
 // likeliest to be on the scope's side of a cut.
-ServerId outsider_for(const Wanted& scope, const Roster& roster, ServerId present) {
-  if (scope.servers.size() % 2 == 1) return 0;
+ServerId outsider_for(const Wanted& scope, const Roster& roster, ServerId present,
+                      const std::vector<ServerId>& silent) {
   if (roster.find(present) != nullptr && !has(scope.servers, present)) return present;
   const Settings& settings = roster.settings;
   const Region* region = settings.region_of(scope.source);
-  std::vector<std::tuple<bool, Duration, uint64_t, ServerId>> ranked;
+  std::map<SiteId, std::pair<bool, Duration>> distances;
+  std::vector<std::tuple<bool, std::pair<bool, Duration>, uint64_t, ServerId>> ranked;
   for (const Member& member : roster.members) {
-    if (has(scope.servers, member.id())) continue;
-    ranked.emplace_back(region == nullptr || settings.region_of(member.site_id()) != region,
-                        settings.floor(scope.source, member.site_id()),
-                        Random(member.id() ^ scope.source)(), member.id());
+    const ServerId id = member.id();
+    if (has(scope.servers, id)) continue;
+    const auto [distance, is_new] = distances.try_emplace(member.site_id());
+    if (const SiteId site = distance->first; is_new) {
+      distance->second = {region == nullptr || settings.region_of(site) != region,
+                          settings.floor(scope.source, site)};
+    }
+    ranked.emplace_back(has(silent, id), distance->second, Random(id ^ scope.source)(), id);
   }
   return ranked.empty() ? 0 : std::get<3>(std::ranges::min(ranked));
 }
@@ -66,25 +72,39 @@ void change(Electorate& electorate, VoterList voters, Generation next) {
 
 }  // namespace
 
-void follow_roster(ScopeTable& table, const Roster& roster, Generation next) {
+void follow_roster(ScopeTable& table, const Roster& roster, Generation next,
+                   const std::vector<ServerId>& silent) {
   const std::map<ScopeKey, Wanted> wanted = scopes_in(roster);
+  const std::vector<ServerId> members = mapped(roster.members, &Member::id);
+  table.upgraded |= roster.settings.feature_level > kOwnScopesLevel;
+  const bool crowded = encoded_size(table) >= kCrowdedTable;
   for (const auto& [key, scope] : wanted) {
-    if (table.find(key) == nullptr)
+    if (scope.source != 0 && !crowded && table.find(key) == nullptr)
       table.entries.push_back({.key = key, .name = scope.name, .absent_in = table.written.epoch});
   }
   std::ranges::sort(table.entries, {}, &ScopeEntry::key);
   for (ScopeEntry& entry : table.entries) {
-    VoterList voters;
-    if (const auto found = wanted.find(entry.key); found != wanted.end()) {
-      voters = {found->second.servers,
-                outsider_for(found->second, roster, entry.electorate.voters.outsider)};
-      entry.free_at.reset();
-      // Only the last voters' ties can spare a scope that returns the wait for an era.
-      const Electorate last = std::exchange(entry.last, {});
-      const auto listed = [&](ServerId voter) { return roster.find(voter) != nullptr; };
-      if (last.joint() && std::ranges::all_of(last.all(), listed)) entry.electorate = last;
+    Electorate& electorate = entry.electorate;
+    const auto found = wanted.find(entry.key);
+    if (found == wanted.end() || found->second.source == 0) {
+      // A site that is down to one server usually gets another. So the scope keeps its voters, and
+      // what they know, for as long as members are a quorum of them.
+      if (found == wanted.end() || !electorate.voters.is_quorum(members))
+        change(electorate, {}, next);
+      continue;
     }
-    change(entry.electorate, std::move(voters), next);
+    if (crowded) continue;
+    const Wanted& scope = found->second;
+    entry.free_at.reset();
+    // Only the last voters' ties can spare a scope that returns the wait for an era.
+    const Electorate last = std::exchange(entry.last, {});
+    const auto listed = [&](ServerId voter) { return has(members, voter); };
+    if (last.joint() && std::ranges::all_of(last.all(), listed)) electorate = last;
+    const ServerId outsider = outsider_for(scope, roster, electorate.voters.outsider, silent);
+    change(electorate,
+           table.upgraded ? VoterList::weighted(scope.by_site, outsider)
+                          : VoterList::plain(scope.servers, outsider),
+           next);
   }
   std::erase_if(table.former, [&](const Member& member) {
     return roster.find(member.id()) != nullptr || !table.has_voter(member.id());
@@ -93,10 +113,9 @@ void follow_roster(ScopeTable& table, const Roster& roster, Generation next) {
 
 void give_up_voters(ScopeTable& table, const std::vector<ServerId>& down, Generation next) {
   for (ScopeEntry& entry : table.entries) {
-    std::vector<ServerId> left = entry.electorate.old.all();
-    if (std::erase_if(left, [&](ServerId voter) { return has(down, voter); }) == 0) continue;
-    std::ranges::sort(left);
-    entry.electorate.old = {std::move(left)};
+    VoterList left = entry.electorate.old.without(down);
+    if (left.all().size() == entry.electorate.old.all().size()) continue;
+    entry.electorate.old = std::move(left);
     entry.electorate.generation = entry.electorate.old_since = entry.electorate.given_up = next;
   }
 }

@@ -9,9 +9,16 @@
 
 namespace sc {
 
+// Changes that can't end, and names that have ended, may add up without limit. A table of this many
+// bytes takes no more scopes or voters until some of those have gone. The largest roster stays
+// below it even while all its servers, sites and regions are replaced at once.
+inline constexpr size_t kCrowdedTable = size_t{128} << 10;
+
 // Lists each scope that has a site which gives time, and begins a change wherever the roster calls
 // for other voters. Until that ends the old list stays, however often the new one is replaced.
-void follow_roster(ScopeTable& table, const Roster& roster, Generation next);
+// A server that is `silent` becomes an outsider only if no other can.
+void follow_roster(ScopeTable& table, const Roster& roster, Generation next,
+                   const std::vector<ServerId>& silent = {});
 
 // Takes servers that an operator has vouched to be down off the old lists, so that the others can
 // end those changes.

@@ -6,12 +6,6 @@
 
 namespace sc {
 
-std::vector<ServerId> VoterList::all() const {
-  std::vector<ServerId> voters = servers;
-  if (outsider != 0) voters.push_back(outsider);
-  return voters;
-}
-
 std::vector<ServerId> Electorate::all() const {
   std::vector<ServerId> both = voters.all();
   for (const ServerId voter : old.all()) {

@@ -18,7 +18,8 @@ Digest digest_of(ByteView bytes);
 // Leaves a datagram 152 bytes for its header, its MAC and the message around the piece.
 inline constexpr uint32_t kPieceSize = 800;
 inline constexpr uint32_t kLargestReceivedPiece = 1024;
-inline constexpr uint32_t kMostPieces = 208;
+// Enough for the largest roster with the largest table of scopes. Release 0.6.0 takes 208.
+inline constexpr uint32_t kMostPieces = 512;
 
 struct Piece {
   uint32_t index = 0;

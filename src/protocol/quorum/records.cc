@@ -18,6 +18,8 @@ constexpr uint32_t kFormat = 3;
 constexpr uint32_t kFormatWithVotes = 4;
 // Likewise with disproved floors, and any votes.
 constexpr uint32_t kFormatWithDisproofs = 5;
+// Likewise with a table of scopes that is `upgraded`, and any of the above.
+constexpr uint32_t kFormatWithWeights = 6;
 
 Bytes wrap(const Magic& magic, uint32_t format, const auto& value) {
   Bytes bytes;
@@ -47,11 +49,11 @@ std::optional<Unwrapped> unwrap(const Magic& expected, ByteView bytes) {
 }
 
 Wait unreadable(uint32_t format) {
-  const bool known = format >= kFormat2 && format <= kFormatWithDisproofs;
+  const bool known = format >= kFormat2 && format <= kFormatWithWeights;
   return {
       known ? "the stored state is intact, but this program can't decode it"
             : fmt::format("the stored state has format {}, and this program reads formats {} to {}",
-                          format, kFormat2, kFormatWithDisproofs),
+                          format, kFormat2, kFormatWithWeights),
       format < kFormat2 ? "run the release that wrote it, or take the upgrade step in the changelog"
                         : "run the release that wrote it, or empty the data directory and restart"};
 }
@@ -59,6 +61,8 @@ Wait unreadable(uint32_t format) {
 }  // namespace
 
 Bytes written(const DiskRecord& record) {
+  if (record.configuration && record.configuration->scopes.upgraded)
+    return wrap(kDiskMagic, kFormatWithWeights, record);
   if (!record.disproofs.empty()) return wrap(kDiskMagic, kFormatWithDisproofs, record);
   return wrap(kDiskMagic, record.votes.empty() ? kFormat : kFormatWithVotes, record);
 }
@@ -72,7 +76,7 @@ Digest digest_of_configuration(const std::optional<Configuration>& configuration
 Stored read_stored(ByteView disk, ByteView note) {
   Stored stored;
   if (const auto found = unwrap(kDiskMagic, disk)) {
-    if (found->format >= kFormat && found->format <= kFormatWithDisproofs)
+    if (found->format >= kFormat && found->format <= kFormatWithWeights)
       stored.disk = decode<DiskRecord>(found->body);
     if (found->format == kFormat2) stored.disk = disk_of_format2(found->body);
     if (!stored.disk) stored.obstacle = unreadable(found->format);
