@@ -29,6 +29,13 @@ TEST_F(TrustedPart, MasksASiteAtOnce) {
   EXPECT_EQ(trusted(&saved)->sources_needed(a), 2);
 }
 
+TEST_F(TrustedPart, MovesASiteToAnotherRegionOnlyOnceThatIsSaved) {
+  saved.settings.regions = {{"east", {"a"}}};
+  held.settings.regions = {{"west", {"a", "b"}}};
+  EXPECT_EQ(trusted(&saved)->settings.regions, saved.settings.regions);
+  EXPECT_EQ(trusted(&held)->settings.regions, held.settings.regions);
+}
+
 TEST_F(TrustedPart, HasTheLowerOfTwoFloors) {
   saved.settings.floors = {{"a", "b", 2ms}};
   held.settings.floors = {{"b", "a", 3ms}};

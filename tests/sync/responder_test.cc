@@ -238,6 +238,23 @@ TEST_F(Responding, TellsAHostItsScopesAndWhetherItsSiteIsKnown) {
   EXPECT_FALSE(list("ofice", 1).site_known);
 }
 
+TEST_F(Responding, NamesAnotherRegionOnlyOnceThatIsSavedAndThenSaysSo) {
+  const auto before = roster_of({{"a", 3}});
+  before->settings.regions = {{"east", {"a"}}};
+  const auto after = std::make_shared<Roster>(*before);
+  after->settings.regions = {{"west", {"a"}}};
+  service = service_of(before);
+  service.anchors = {before->members[0].id()};
+  service.set_roster(before, {.held = 1, .saved = 1});
+  service.set_roster(after, {.held = 2, .saved = 1});
+  const Directory unsaved = list("a", 1);
+  EXPECT_EQ(unsaved.region, "east");
+  EXPECT_EQ(ask({}).anchors, unsaved.anchors);
+  service.set_roster(after, {.held = 2, .saved = 2});
+  EXPECT_NE(ask({}).anchors, unsaved.anchors);
+  EXPECT_EQ(list("a", 1).region, "west");
+}
+
 TEST_F(Responding, PassesOnAHostsCard) {
   HostCard card{1, std::string(kLongestName, 'h'), std::string(HostCard::kLongestVersion, '1')};
   card.half_width = 2ms;

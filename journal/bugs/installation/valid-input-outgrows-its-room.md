@@ -16,6 +16,8 @@ Found by three testers, all models: of stress (the first four), of the servers' 
 **The table of scopes** needed more than a limit on ended ones. `recover` adds each voter that it removes to that table, and must never be refused. So a change reserves room for every member, and for both
 lists of every scope. We thought of a longer count for later fields, which would have changed the format of every disk. A roster that 0.5.0 has already saved makes new scopes wait for room.
 
+That check was later [replaced by longer counts](../../weighing-the-voters.md#room-for-the-table), so that no roster is refused.
+
 **Cost.** At level 4, 256 servers in 32 regions are refused if nearly all names are very long. The paths of a software clock and a VMClock may have 362 bytes, where they had 458. Each server has one more idle thread.
 
-**Quick tests.** `LargestMessages.*`, `AgentNotes.FitThePageWithEveryFieldFilled`, `MostAnchors.*` and `Registering.ARegionThatHasNoRoomIsRefusedUntilEndedOnesAreFreed`.
+**Quick tests.** `LargestMessages.*`, `AgentNotes.FitThePageWithEveryFieldFilled`, `MostAnchors.*` and `LargestTable.*`.

@@ -10,6 +10,6 @@ The steerer's site was cut off during `settings set --unmasked-site`, which was 
 
 **Cost.** Such a change takes effect one fsync later. A server that restarts on an unsaved roster uses no floor and no single source until it learns of the save.
 
-Left: regions still follow an unsaved roster. That refuses reads in the region while the cut lasts (`unsaved-change-costs-hosts-their-region`). Following the saved regions instead would leave them unpinned for as long as disks fail.
+Regions went on following an unsaved roster until [a later fix](../scopes/unsaved-change-costs-hosts-their-region.md).
 
 Tests: `lost_change_leaves_servers_unmasked` and `TrustedPart.*`. Floors have only the unit tests.

@@ -19,6 +19,8 @@ std::shared_ptr<const Roster> trusted_part(const std::shared_ptr<const Roster>& 
   if (saved == held.get()) return held;
   Roster trusted = *held;
   Settings& settings = trusted.settings;
+  // A server that moves drops its region's time, and the new region has no voters until the save.
+  if (saved != nullptr) settings.regions = saved->settings.regions;
   std::erase_if(settings.unmasked_sites, [&](const std::string& site) {
     return saved == nullptr || saved->sources_needed(id_of(site)) > 1;
   });

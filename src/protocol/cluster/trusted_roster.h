@@ -10,8 +10,8 @@
 namespace sc {
 
 // `held`, less the unmasked sites and the floors between servers that `saved` doesn't have too.
-// That is the last saved roster, or null if it is not known. The result is `held` itself if that
-// loses nothing.
+// Its regions are those of `saved`. That is the last saved roster, or null if it is not known. The
+// result is `held` itself if that changes nothing.
 std::shared_ptr<const Roster> trusted_part(const std::shared_ptr<const Roster>& held,
                                            const Roster* saved);
 

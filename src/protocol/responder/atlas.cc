@@ -22,9 +22,18 @@ bool names_site(const Settings& settings, SiteId site) {
 
 }  // namespace
 
-Atlas::Atlas(std::shared_ptr<const Roster> roster, std::vector<ServerId> anchors)
-    : roster_(std::move(roster)), anchors_(std::move(anchors)) {
+Atlas::Atlas(std::shared_ptr<const Roster> roster, std::vector<ServerId> anchors,
+             std::shared_ptr<const Roster> saved)
+    : held_(std::move(roster)),
+      saved_(std::move(saved)),
+      roster_(held_),
+      anchors_(std::move(anchors)) {
   if (!roster_) return;
+  if (saved_ && saved_->settings.regions != held_->settings.regions) {
+    Roster listed = *held_;
+    listed.settings.regions = saved_->settings.regions;
+    roster_ = std::make_shared<const Roster>(std::move(listed));
+  }
   for (const Member& member : roster_->members) {
     auto site = std::ranges::find(sites_, member.site_id(), &Site::id);
     if (site == sites_.end()) site = sites_.insert(site, Site{member.site_id()});
@@ -71,7 +80,9 @@ ScopeServers Atlas::servers_of_scopes(SiteId home, ScopeId region) const {
 
 uint32_t Atlas::anchors_digest(SiteId site) const {
   const auto found = std::ranges::find(sites_, site, &Site::id);
-  return found == sites_.end() ? 0 : digest_of(*found, /*only_anchors=*/true);
+  if (found == sites_.end()) return 0;
+  const uint32_t digest = digest_of(*found, /*only_anchors=*/true);
+  return roster_ == held_ ? digest : ~digest;
 }
 
 // Rendezvous hashing: the servers that score lowest for this draw. Anchors score below all others.

@@ -13,12 +13,17 @@ namespace sc {
 class Atlas {
  public:
   Atlas() = default;
-  Atlas(std::shared_ptr<const Roster> roster, std::vector<ServerId> anchors);
+  // Hosts move to another region when the servers do, which is once the change is saved. So the
+  // regions are those of `saved`, if that is known.
+  Atlas(std::shared_ptr<const Roster> roster, std::vector<ServerId> anchors,
+        std::shared_ptr<const Roster> saved = nullptr);
 
   // Null in an empty atlas.
-  const std::shared_ptr<const Roster>& roster() const { return roster_; }
+  const std::shared_ptr<const Roster>& roster() const { return held_; }
+  const std::shared_ptr<const Roster>& saved() const { return saved_; }
   const std::vector<ServerId>& anchors() const { return anchors_; }
-  // Changes when the site's anchors do, whatever their order. 0: it has none.
+  // Changes when the site's anchors do, whatever their order, and when a change of regions is
+  // saved. Hosts then ask for a new directory. 0: it has none.
   uint32_t anchors_digest(SiteId site) const;
 
   // Some servers of `listed`, anchors first, for a host in `hosts_site`. Each `draw` gives its own
@@ -57,7 +62,9 @@ class Atlas {
   ScopeServers servers_of_scopes(SiteId home, ScopeId region) const;
   void sort_sites_by_floor(SiteId from);
 
-  std::shared_ptr<const Roster> roster_;
+  std::shared_ptr<const Roster> held_;
+  std::shared_ptr<const Roster> saved_;
+  std::shared_ptr<const Roster> roster_;  // `held_`, with the regions of `saved_`
   std::vector<ServerId> anchors_;
   std::vector<Site> sites_;
   std::vector<KnownAddress> addresses_;  // of all members, by hash

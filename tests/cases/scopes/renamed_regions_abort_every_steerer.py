@@ -1,5 +1,5 @@
 """Right: a cluster outlives any number of reconfigurations (B8, O9), and returns by itself once its
-processes run again (C37). A change that it has no room for is refused.
+processes run again (C37).
 Trigger: at feature level 4, some 150 regions end within 18 minutes; here eight are renamed again
 and again. The control sets the same names each time."""
 
