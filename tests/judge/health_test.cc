@@ -47,9 +47,10 @@ TEST_F(Hosts, AScopeThatSteersItselfNeedsItsOwnMajorityAndNoOther) {
   scenario.settings.feature_level = kOwnScopesLevel - 1;
   EXPECT_EQ(bound(Scope::region), "abcd");
   scenario.settings.feature_level = kOwnScopesLevel;
-  EXPECT_EQ(bound(Scope::region), "");
-  EXPECT_EQ(bound(Scope::site), "cd");  // the outsider of b may be one of those
+  EXPECT_EQ(bound(Scope::region), "ab");  // over a third of its votes, and any outsider
+  EXPECT_EQ(bound(Scope::site), "cd");    // the outsider of b may be one of those
   cut("c", "abd");
+  EXPECT_EQ(bound(Scope::region), "");
   EXPECT_EQ(bound(Scope::site), "cd");
 }
 
