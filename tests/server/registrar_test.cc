@@ -25,9 +25,8 @@ class Registering : public testing::Test {
   }
 
   void set_members(const std::vector<std::string>& names) {
-    roster.members = mapped(names, [](const auto& name) {
-      return Member{name, name.substr(0, 1)};
-    });
+    roster.members =
+        mapped(names, [](const auto& name) { return Member{name, name.substr(0, 1)}; });
   }
   void set_time(ClusterTime now) {
     frame.horizon = now + 1s;

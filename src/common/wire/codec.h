@@ -30,11 +30,9 @@ static_assert(std::endian::native == std::endian::little);
 inline constexpr uint16_t kLongCount = std::numeric_limits<uint16_t>::max();
 
 template <class T>
-concept Number = (std::is_integral_v<T> || std::is_enum_v<T>)&&!std::is_same_v<T, bool>;
+concept Number = (std::is_integral_v<T> || std::is_enum_v<T>) && !std::is_same_v<T, bool>;
 template <class T>
-concept List = requires(T list) {
-  list.resize(1);
-};
+concept List = requires(T list) { list.resize(1); };
 template <class T>
 concept ByteList = List<T> && Number<typename T::value_type> && sizeof(typename T::value_type) == 1;
 
@@ -160,7 +158,7 @@ class EncoderTo {
     std::visit([this](const auto& held) { this->put(held); }, value);
   }
   template <class T>
-  requires requires(T value, EncoderTo& self) { value.fields(self); }
+    requires requires(T value, EncoderTo& self) { value.fields(self); }
   void put(const T& value) {
     const_cast<T&>(value).fields(*this);  // `fields` serves both directions; nothing is changed
   }
@@ -248,7 +246,7 @@ class Decoder {
     ((n++ == index ? get(value.template emplace<T>()) : void()), ...);
   }
   template <class T>
-  requires requires(T value, Decoder& self) { value.fields(self); }
+    requires requires(T value, Decoder& self) { value.fields(self); }
   void get(T& value) {
     value.fields(*this);
     if constexpr (requires { value.valid(); }) require(ok_ && value.valid());

@@ -76,7 +76,7 @@ void follow_roster(ScopeTable& table, const Roster& roster, Generation next,
                    const std::vector<ServerId>& silent) {
   const std::map<ScopeKey, Wanted> wanted = scopes_in(roster);
   const std::vector<ServerId> members = mapped(roster.members, &Member::id);
-  table.upgraded |= roster.settings.feature_level > kOwnScopesLevel;
+  table.upgraded |= roster.settings.has_base_pins();
   const bool crowded = encoded_size(table) >= kCrowdedTable;
   for (const auto& [key, scope] : wanted) {
     if (scope.source != 0 && !crowded && table.find(key) == nullptr)

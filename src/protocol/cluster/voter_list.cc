@@ -50,6 +50,7 @@ VoterList VoterList::weighted(const std::vector<std::vector<ServerId>>& sites, S
     for (const ServerId server : site) votes[server] = each;
     unit = std::gcd(unit, each);
   }
+  if (unit == 0) return {};
   VoterList list;
   for (const auto& [server, own] : votes) {
     list.servers.push_back(server);

@@ -40,6 +40,7 @@ struct VoterList {
   // later field would have let it miscount.
   void fields(auto& visit) {
     constexpr ServerId kVotesFollow = ~ServerId{0};
+    // NOLINTNEXTLINE(misc-const-correctness): a decoder changes it
     ServerId first = is_plain() ? outsider : kVotesFollow;
     visit(servers, first);
     if (first == kVotesFollow) {

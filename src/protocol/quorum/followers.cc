@@ -67,7 +67,6 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
   follower.heard = now;
   follower.feature_level = ack.feature_level;
   follower.proven = !ack.unproven;
-  follower.upgraded = ack.upgraded;
   if (sender.via != 0)
     context_->transport.use_relay(sender.server, sender.via, now + timing.relay_after());
 }
@@ -324,7 +323,7 @@ Bytes Followers::unheard_seats() const {
   return bits;
 }
 
-uint64_t Followers::reached(uint64_t Follower::*field) const {
+uint64_t Followers::reached(uint64_t Follower::* field) const {
   const Membership& membership = context_->membership();
   bool all_proven = true;
   const auto seated = [&](size_t seat) {
