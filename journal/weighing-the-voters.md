@@ -59,6 +59,7 @@ It need not, since its own entry carries the table. It now takes 3 to 4 s at all
 
 The study's rule, that a scope which can't give time keeps its voters, is built. By itself it doesn't mend the replacement of one of two servers, nor a lost disk:
 the voters are a trusted quorum at once, but only one server has a span of the site. The study's 0.9 ms came from its tether. Both cases need the scope to resume from a wider time.
+With base pins it does, and is under 0.13 ms from 15 s after the second server is back. At level 4 they stay open.
 
 ## After a power cut
 

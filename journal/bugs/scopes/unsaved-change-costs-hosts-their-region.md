@@ -1,6 +1,6 @@
 # An unsaved change of regions cost hosts their region
 
-Found by the swarm. A model's study of feature level 4 traced seven more seeds to it.
+A known issue of 0.6.0. A model's study of feature level 4 traced seven more seeds to it.
 
 **How it showed.** The steerer's site was cut off during a change of regions, which was never saved. Its hosts refused reads in their region until the cut ended, though they reached that region's steerer.
 
