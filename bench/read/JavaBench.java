@@ -41,6 +41,11 @@ public final class JavaBench {
       String text = id.toString();
       Timescale timescale = clock.read().timescale();
       time("`nowMonotonic`", () -> clock.nowMonotonic().latestNs());
+      String token = clock.nextToken().text();
+      time("`nextToken`, after one", () -> clock.nextToken(token).id().timeNs());
+      try (Clock site = Clock.open(null, "site")) {
+        time("`convert`", () -> site.convert(token).latestNs());
+      }
       time("`nextIdSpan`", () -> clock.nextIdSpan().span().latestNs());
       time("`read`", () -> clock.read().timescale().scope().ordinal());
       time("`readAll`", () -> clock.readAll().size());

@@ -54,6 +54,13 @@ func main() {
 	row("`WaitPast`, already past", func() error { return clock.WaitPast(context.Background(), 0) })
 	row("`Doubtful`", func() error { _, _, err := clock.Doubtful(); return err })
 	row("`ScopeName`", func() error { _, err := clock.ScopeName(spanclock.Site); return err })
+	site, err := spanclock.OpenScope("", "site")
+	if err != nil {
+		panic(err)
+	}
+	token, _ := ids.NextToken()
+	row("`NextTokenAfter`", func() error { _, err := ids.NextTokenAfter(token.Text); return err })
+	row("`Convert`", func() error { _, err := site.Convert(token.Text); return err })
 	row("`ID.MarshalText`", func() error { _, err := id.MarshalText(); return err })
 	row("`ID.UnmarshalText`", func() error { return id.UnmarshalText(text) })
 	row("`ID.UUID`", func() error { _, err := id.UUID(); return err })

@@ -14,13 +14,14 @@ CALLS = [
     "clock.now_monotonic()", "clock.next_id_span()", "clock.read()", "clock.read_all()",
     "clock.until_past_ns(0)", "clock.wait_past(0)", "clock.doubtful()",
     "clock.scope_name(spanclock.Scope.SITE)", "str(id)", "spanclock.Id.from_text(text)",
-    "id.uuid()", "remote.now()"]
+    "clock.next_token(token)", "site.convert(token)", "id.uuid()", "remote.now()"]
 
 
 def main() -> None:
     clock = spanclock.Clock()
     stamp = clock.next_id()
     names = {"time": time, "spanclock": spanclock, "clock": clock, "id": stamp, "text": str(stamp),
+             "site": spanclock.Clock(scope="site"), "token": clock.next_token().text,
              "writer": spanclock.Writer(clock),
              "remote": spanclock.RemoteClock(os.environ["AGENT_CONFIG"])}
     for call in CALLS:

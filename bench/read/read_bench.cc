@@ -44,6 +44,17 @@ int next_batch(spanclock* clock, Batch* out) {
   return spanclock_next_ids(clock, out->data(), out->size());
 }
 
+// Of the cluster's scope.
+using TokenText = std::array<char, SPANCLOCK_TOKEN_SIZE>;
+TokenText a_token;
+int next_token(spanclock* clock, TokenText* out) {
+  spanclock_id id;
+  return spanclock_next_token(clock, a_token.data(), 0, &id, out->data());
+}
+int convert(spanclock* clock, spanclock_span* out) {
+  return spanclock_convert(clock, a_token.data(), out);
+}
+
 // All threads share one writer.
 spanclock_writer* writer_on(spanclock* clock) {
   static spanclock_writer* const writer = [clock] {
@@ -161,6 +172,9 @@ void reads(const TempFolder& folder) {
   time_reads<spanclock_read, spanclock_reading>("`spanclock_read`", clock, 1);
   time_reads<spanclock_now_utc, spanclock_utc>("`spanclock_now_utc`", clock, 1);
   time_reads<read_all, Readings>("`spanclock_read_all`, for three scopes", clock, 1);
+  clock.next_token().text.copy(a_token.data(), a_token.size());
+  time_reads<next_token, TokenText>("`spanclock_next_token`, after one", clock, 1);
+  time_reads<convert>("`spanclock_convert`", spanclk::Clock(folder / "real", "site"), 1);
   time_reads<until_past, int64_t>("`spanclock_until_past`", clock, 1);
   time_reads<wait_past>("`spanclock_wait_past`, already past", clock, 1);
   time_reads<spanclock_doubtful, spanclock_doubt>("`spanclock_doubtful`", clock, 1);

@@ -30,6 +30,9 @@ fn main() -> Result<(), spanclock::Error> {
     let (id, timescale) = (clock.next_id()?, clock.read()?.timescale);
     let text = id.to_string();
     time("`now_monotonic`", || clock.now_monotonic().unwrap());
+    let (site, token) = (spanclock::Clock::open_scope(None, "site")?, clock.next_token(None)?.text);
+    time("`next_token`, after one", || clock.next_token(Some(&token)).unwrap());
+    time("`convert`", || site.convert(&token).unwrap());
     time("`next_id_span`", || clock.next_id_span().unwrap());
     time("`read`", || clock.read().unwrap());
     time("`read_all`", || clock.read_all().unwrap());

@@ -1,11 +1,14 @@
 package spanclock
 
 // #include <spanclock/spanclock.h>
+// #include <stdlib.h>
 import "C"
 
 import (
 	"context"
+	"strings"
 	"time"
+	"unsafe"
 )
 
 // A FakeClock is for tests. It needs no agent, and moves only when it is told to. Give its Clock to
@@ -41,6 +44,22 @@ func (f *FakeClock) Refuse(err Error) error {
 
 // BeginEra changes the timescale, and leaves the time as it is.
 func (f *FakeClock) BeginEra() error { return toError(C.spanclock_fake_begin_era(f.handle)) }
+
+// AddScope gives the same host's clock in a region or a site, whose time is offset ahead of the
+// cluster's. Close it too.
+func (f *FakeClock) AddScope(scope Scope, name string, offset, halfWidth time.Duration) (*FakeClock, error) {
+	if strings.Contains(name, "\x00") || scope < Cluster || scope > Site {
+		return nil, ErrArgument
+	}
+	text := C.CString(name)
+	defer C.free(unsafe.Pointer(text))
+	clock := &Clock{fake: true}
+	code := C.spanclock_fake_add_scope(f.handle, C.int(scope), text, C.int64_t(offset), C.int64_t(halfWidth), &clock.handle)
+	if err := toError(code); err != nil {
+		return nil, err
+	}
+	return &FakeClock{clock}, nil
+}
 
 // waitOnFake joins no group. Those round times up, and a test may move its clock only just past.
 func (c *Clock) waitOnFake(ctx context.Context, t Time) error {

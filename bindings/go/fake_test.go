@@ -37,3 +37,22 @@ func TestAWriterAndAWaitFollowAFakeClock(t *testing.T) {
 	_, err = writer.Watermark()
 	expect(err, ErrArgument)
 }
+
+func TestTokensRiseAndConvertBetweenAFakeClocksScopes(t *testing.T) {
+	const start = 1_000_000_000
+	cluster := must(OpenFake(start, 50))
+	east := must(cluster.AddScope(Region, "east", -1000, 10))
+	first := must(cluster.NewSequence().NextToken())
+	if next := must(must(OpenFake(start, 0)).NewSequence().NextTokenAfter(first.Text)); next.ID.Time != start+51 {
+		t.Errorf("%v is not just above %v", next, first)
+	}
+	if b := must(east.Convert(first.Text)); b.Earliest > start-1010 || b.Latest < start-890 || b.HalfWidth() > 70 {
+		t.Errorf("the bounds are %v", b)
+	}
+	for token, want := range map[string]error{first.Text: ErrForeignToken, "": ErrBadToken,
+		first.Text + "\x00": ErrBadToken, first.Text + "." + first.Text: ErrBadToken} {
+		if _, err := east.NewSequence().NextTokenAfter(token); err != want {
+			t.Errorf("%q gives %v, and not %v", token, err, want)
+		}
+	}
+}

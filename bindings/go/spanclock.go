@@ -83,6 +83,11 @@ const (
 	ErrNoUTC        Error = C.SPANCLOCK_ERR_NO_UTC
 	ErrFull         Error = C.SPANCLOCK_ERR_FULL
 	ErrClosed       Error = C.SPANCLOCK_ERR_CLOSED
+
+	ErrBadToken     Error = C.SPANCLOCK_ERR_BAD_TOKEN
+	ErrForeignToken Error = C.SPANCLOCK_ERR_FOREIGN_TOKEN
+	ErrFutureToken  Error = C.SPANCLOCK_ERR_FUTURE_TOKEN
+	ErrNoConversion Error = C.SPANCLOCK_ERR_NO_CONVERSION
 )
 
 func (e Error) Error() string { return "spanclock: " + C.GoString(C.spanclock_strerror(C.int(e))) }

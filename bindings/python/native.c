@@ -14,12 +14,13 @@ static const char kRemote[] = "spanclock.RemoteClock";
 
 /* Each interpreter has its own. */
 typedef struct {
-  /* From `bind`: four named tuples, the members of Scope, the function that makes an exception from
+  /* From `bind`: five named tuples, the members of Scope, the function that makes an exception from
    * a code and a text, and the constructor of plain tuples. */
   PyObject* span_class;
   PyObject* id_class;
   PyObject* utc_class;
   PyObject* reading_class;
+  PyObject* token_class;
   PyObject* scopes[SPANCLOCK_SCOPES];
   PyObject* make_error;
   newfunc new_tuple;
@@ -99,9 +100,10 @@ static int to_path(PyObject* argument, char** path) {
 static PyObject* bind(PyObject* module, PyObject* arguments) {
   State fresh = {0};
   PyTypeObject* plain = NULL;
-  if (!PyArg_ParseTuple(arguments, "OOOO(OOO)OO", &fresh.span_class, &fresh.id_class,
-                        &fresh.utc_class, &fresh.reading_class, &fresh.scopes[0], &fresh.scopes[1],
-                        &fresh.scopes[2], &fresh.make_error, &plain))
+  if (!PyArg_ParseTuple(arguments, "OOOOO(OOO)OO", &fresh.span_class, &fresh.id_class,
+                        &fresh.utc_class, &fresh.reading_class, &fresh.token_class,
+                        &fresh.scopes[0], &fresh.scopes[1], &fresh.scopes[2], &fresh.make_error,
+                        &plain))
     return NULL;
   fresh.new_tuple = (newfunc)PyType_GetSlot(plain, Py_tp_new);
   fresh.f_code = PyUnicode_InternFromString("f_code");
@@ -277,6 +279,47 @@ static PyObject* read_all(PyObject* module, PyObject* handle) {
     Py_XDECREF(reading);
   }
   return by_scope;
+}
+
+/* The text of a token, or NULL with an exception. One with a zero or a surrogate in it becomes an
+ * empty one, which the library refuses. */
+static const char* to_token(PyObject* text) {
+  const char* token = NULL;
+  if (PyArg_Parse(text, "s", &token)) return token;
+  if (!PyErr_ExceptionMatches(PyExc_ValueError)) return NULL;
+  PyErr_Clear();
+  return "";
+}
+
+static PyObject* token_or_raise(PyObject* module, int error, const spanclock_id* id,
+                                const char* token) {
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
+  return pair(module, state_of(module)->token_class, id_or_raise(module, error, id),
+              PyUnicode_FromString(token));
+}
+
+static PyObject* next_token(PyObject* module, PyObject* arguments) {
+  PyObject* handle = NULL;
+  PyObject* text = NULL;
+  if (!PyArg_ParseTuple(arguments, "OO", &handle, &text)) return NULL;
+  spanclock* clock = unwrap(handle, kClock);
+  if (clock == NULL) return NULL;
+  const char* after = text != Py_None ? to_token(text) : NULL;
+  if (text != Py_None && after == NULL) return NULL;
+  spanclock_id id;
+  char token[SPANCLOCK_TOKEN_SIZE];
+  return token_or_raise(module, spanclock_next_token(clock, after, 0, &id, token), &id, token);
+}
+
+static PyObject* convert(PyObject* module, PyObject* arguments) {
+  PyObject* handle = NULL;
+  PyObject* text = NULL;
+  if (!PyArg_ParseTuple(arguments, "OO", &handle, &text)) return NULL;
+  spanclock* clock = unwrap(handle, kClock);
+  const char* token = clock != NULL ? to_token(text) : NULL;
+  if (token == NULL) return NULL;
+  spanclock_span bounds;
+  return span_or_raise(module, spanclock_convert(clock, token, &bounds), &bounds);
 }
 
 static PyObject* scope_name(PyObject* module, PyObject* arguments) {
@@ -642,6 +685,21 @@ static PyObject* fake_begin_era(PyObject* module, PyObject* handle) {
   return clock == NULL ? NULL : none_or_raise(module, spanclock_fake_begin_era(clock));
 }
 
+static PyObject* fake_add_scope(PyObject* module, PyObject* arguments) {
+  PyObject* handle = NULL;
+  int scope = 0;
+  const char* name = NULL;
+  long long numbers[2] = {0, 0};
+  if (!PyArg_ParseTuple(arguments, "OisLL", &handle, &scope, &name, &numbers[0], &numbers[1]))
+    return NULL;
+  spanclock* clock = unwrap(handle, kClock);
+  if (clock == NULL) return NULL;
+  spanclock* added = NULL;
+  const int error = spanclock_fake_add_scope(clock, scope, name, numbers[0], numbers[1], &added);
+  return error != SPANCLOCK_OK ? raise_error(module, error)
+                               : PyCapsule_New(added, kClock, close_clock);
+}
+
 static PyObject* open_remote(PyObject* module, PyObject* arguments) {
   PyObject* config = NULL;
   char* path = NULL;
@@ -692,6 +750,8 @@ static PyMethodDef methods[] = {
     {"id_from_uuid", id_from_uuid, METH_O, NULL},
     {"read_named", read_named, METH_O, NULL},
     {"read_all", read_all, METH_O, NULL},
+    {"next_token", next_token, METH_VARARGS, NULL},
+    {"convert", convert, METH_VARARGS, NULL},
     {"scope_name", scope_name, METH_VARARGS, NULL},
     {"now", now, METH_O, NULL},
     {"now_monotonic", now_monotonic, METH_O, NULL},
@@ -712,6 +772,7 @@ static PyMethodDef methods[] = {
     {"fake_widen", fake_widen, METH_VARARGS, NULL},
     {"fake_refuse", fake_refuse, METH_VARARGS, NULL},
     {"fake_begin_era", fake_begin_era, METH_O, NULL},
+    {"fake_add_scope", fake_add_scope, METH_VARARGS, NULL},
     {"open_remote", open_remote, METH_VARARGS, NULL},
     {"remote_read", remote_read, METH_VARARGS, NULL},
     {"remote_now_utc", remote_now_utc, METH_VARARGS, NULL},

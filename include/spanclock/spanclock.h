@@ -44,7 +44,11 @@ enum spanclock_error {
   SPANCLOCK_ERR_OTHER_CLUSTER = 15, /* its agent has left the cluster that this handle has read */
   SPANCLOCK_ERR_NO_UTC = 16,        /* UTC is unknown, or wider than the cluster's limit */
   SPANCLOCK_ERR_FULL = 17,          /* a writer or a queue is full, counting waits just cancelled */
-  SPANCLOCK_ERR_CLOSED = 18         /* a queue is shut down, or a queue or writer was forked */
+  SPANCLOCK_ERR_CLOSED = 18,        /* a queue is shut down, or a queue or writer was forked */
+  SPANCLOCK_ERR_BAD_TOKEN = 19,     /* the text is no token that this library knows */
+  SPANCLOCK_ERR_FOREIGN_TOKEN = 20, /* it is of another cluster or scope, or of a later era */
+  SPANCLOCK_ERR_FUTURE_TOKEN = 21,  /* it is further ahead than any id can be */
+  SPANCLOCK_ERR_NO_CONVERSION = 22  /* the time may have stepped between its stamp and now */
 };
 
 /* With `page` NULL: $SPANCLOCK_PAGE, or else /run/spanclock/page. The page's folder must exist.
@@ -193,6 +197,18 @@ int spanclock_timescale_to_text(const spanclock_timescale* timescale,
 /* The name of this host's site or region, or "cluster". `scope` is a spanclock_scope. */
 int spanclock_scope_name(spanclock* clock, int scope, char out[SPANCLOCK_NAME_SIZE]);
 
+/* A token is a stamp with its timescale, as text that is safe in a header, a URL or a file name.
+ * Pass it on whole: later releases may make it longer, up to this size with its final zero. */
+enum { SPANCLOCK_TOKEN_SIZE = 128 };
+/* An id, and the token of its time. That is above `after_ns`, which may be 0, and above the token
+ * `after`, which may be NULL and must be of the handle's scope. An error moves no later id. */
+int spanclock_next_token(spanclock* clock, const char* after, int64_t after_ns, spanclock_id* id,
+                         char token[SPANCLOCK_TOKEN_SIZE]);
+/* Bounds on the time of the handle's scope, at the instant at which the token's scope reaches the
+ * token's time. That may be any of this host's scopes. For the handle's own, both edges are that
+ * time. So commit wait on `latest_ns` is commit wait on the token. */
+int spanclock_convert(spanclock* clock, const char* token, spanclock_span* out);
+
 /* An interval that contains UTC, as nanoseconds of Unix time, unless most of the cluster's
  * references were wrong within 4 s of when this host last heard them agree. It is no stamp: it
  * proves no order, and steps at a leap second. It comes from the cluster's span, whatever the
@@ -222,8 +238,15 @@ int spanclock_fake_advance(spanclock* clock, int64_t by_ns);
 int spanclock_fake_widen(spanclock* clock, int64_t half_width_ns);
 /* Reads give `error`, which must be one that a real read can give, until it is SPANCLOCK_OK. */
 int spanclock_fake_refuse(spanclock* clock, int error);
-/* Adds 1 to the era, which starts at 1, and leaves the time as it is. */
+/* Adds 1 to the era, which starts at 1, and leaves the time as it is. On the cluster's handle it
+ * does so in every scope. */
 int spanclock_fake_begin_era(spanclock* clock);
+/* Puts the fake clock's host in a region or a site, once for each, and opens a handle in that
+ * scope. Its time is `offset_ns` ahead of the cluster's, or behind. Setting or advancing any of the
+ * host's handles moves them all, while widening and refusing apply to one. Close them in any order.
+ */
+int spanclock_fake_add_scope(spanclock* clock, int scope, const char* name, int64_t offset_ns,
+                             int64_t half_width_ns, spanclock** out);
 
 /* Remote reads ask the servers each time, and so need no agent and trust no local clock.
  * `config` is an agent's configuration file; NULL means /etc/spanclock/agent.toml. On

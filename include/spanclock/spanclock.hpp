@@ -152,6 +152,11 @@ struct Timeout {
 inline void require(int error) {
   if (error != SPANCLOCK_OK) throw std::system_error(static_cast<spanclock_error>(error));
 }
+// The library would read a token only up to a zero in it.
+inline const char* whole(const std::string& text, spanclock_error otherwise) {
+  if (text.find('\0') != std::string::npos) require(otherwise);
+  return text.c_str();
+}
 inline bool in_time(int error) {
   if (error != SPANCLOCK_ERR_TIMEOUT) require(error);
   return error == SPANCLOCK_OK;
@@ -214,6 +219,12 @@ struct Id {
   friend bool operator>=(const Id& a, const Id& b) { return !(a < b); }
 };
 
+// An id, and the text that carries its time and timescale to another service.
+struct Token {
+  Id id;
+  std::string text;
+};
+
 // Safe to share between threads, and across fork.
 class Clock {
  public:
@@ -246,6 +257,19 @@ class Clock {
     std::vector<spanclock_id> ids(count);
     detail::require(spanclock_next_ids(handle(), ids.data(), count));
     return {ids.begin(), ids.end()};
+  }
+
+  Token next_token() const { return token_above(nullptr); }
+  // Above the token `after`, which must be of this clock's scope.
+  Token next_token(const std::string& after) const {
+    return token_above(detail::whole(after, SPANCLOCK_ERR_BAD_TOKEN));
+  }
+  // Bounds on this scope's time, at the instant of a token from any of the host's scopes.
+  Span convert(const std::string& token) const {
+    spanclock_span bounds{};
+    detail::require(
+        spanclock_convert(handle(), detail::whole(token, SPANCLOCK_ERR_BAD_TOKEN), &bounds));
+    return detail::from_c(bounds);
   }
 
   // A span with its timescale.
@@ -333,6 +357,22 @@ class Clock {
     handle_.reset(handle);
   }
 
+  Clock(const Clock& host, Scope scope, const std::string& name, Duration offset,
+        Duration half_width) {
+    spanclock* handle = nullptr;
+    detail::require(spanclock_fake_add_scope(host.handle(), static_cast<int>(scope),
+                                             detail::whole(name, SPANCLOCK_ERR_ARGUMENT),
+                                             offset.count(), half_width.count(), &handle));
+    handle_.reset(handle);
+  }
+
+  Token token_above(const char* after) const {
+    spanclock_id id{};
+    std::array<char, SPANCLOCK_TOKEN_SIZE> text{};
+    detail::require(spanclock_next_token(handle(), after, 0, &id, text.data()));
+    return {Id(id), text.data()};
+  }
+
   std::unique_ptr<spanclock, void (*)(spanclock*)> handle_{nullptr, spanclock_close};
 };
 
@@ -352,6 +392,14 @@ class FakeClock : public Clock {
     detail::require(spanclock_fake_refuse(handle(), error));
   }
   void begin_era() const { detail::require(spanclock_fake_begin_era(handle())); }
+  // The same host's clock in a region or a site, whose time is `offset` ahead of the cluster's.
+  FakeClock add_scope(Scope scope, const std::string& name, Duration offset,
+                      Duration half_width) const {
+    return FakeClock(Clock(*this, scope, name, offset, half_width));
+  }
+
+ private:
+  explicit FakeClock(Clock&& clock) : Clock(std::move(clock)) {}
 };
 
 // Gives ids, and a watermark below all that are in flight or yet to come. Threads may share one.

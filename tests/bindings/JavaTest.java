@@ -265,6 +265,23 @@ public final class JavaTest {
     }
   }
 
+  static void tokensRiseAndConvertBetweenAFakeClocksScopes() {
+    final long start = 1_000_000_000;
+    try (FakeClock cluster = new FakeClock(start, Duration.ofNanos(50));
+        FakeClock behind = new FakeClock(start, Duration.ZERO);
+        FakeClock east = cluster.addScope(Scope.REGION, "east", Duration.ofNanos(-1000), Duration.ofNanos(10))) {
+      String first = cluster.clock().nextToken().text();
+      assert behind.clock().nextToken(first).id().timeNs() == start + 51;
+      Span bounds = east.clock().convert(first);
+      assert bounds.earliestNs() - start > -1020 && bounds.earliestNs() - start <= -1010;
+      assert bounds.latestNs() - start >= -890 && bounds.latestNs() - start < -880;
+      assert reason(() -> east.clock().nextToken(first)) == Reason.FOREIGN_TOKEN;
+      for (String bad : List.of("", first + "\0", first + ".\u00e9", first + "." + first)) {
+        assert reason(() -> east.clock().convert(bad)) == Reason.BAD_TOKEN;
+      }
+    }
+  }
+
   static void aWriterAndAWaitFollowAFakeClock() {
     FakeClock fake = new FakeClock(1000, Duration.ofNanos(5));
     IdWriter writer = fake.clock().newWriter();
@@ -366,6 +383,7 @@ public final class JavaTest {
     cancelledFuturesMakeRoomAndAnActionMayClose();
     anErrorEndsTheFuturesButNotTheClock(folder);
     aWriterAndAWaitFollowAFakeClock();
+    tokensRiseAndConvertBetweenAFakeClocksScopes();
     aWriterAndAWaitFollowAFakeClock(); // the first one's ids must not raise these
     theWatermarkStaysBelowIdsInFlightAndHoldsThroughAStepBack();
     theWatermarkNeverReachesAnIdThatIsBeingBegun();

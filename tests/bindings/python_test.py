@@ -231,6 +231,22 @@ class Live(unittest.TestCase):
 
 
 class Fake(unittest.TestCase):
+    def test_tokens_rise_and_convert_between_its_scopes(self) -> None:
+        cluster = spanclock.FakeClock(10**9, 50)
+        east = cluster.add_scope(spanclock.Scope.REGION, "east", -1000, 10)
+        first = cluster.next_token()
+        self.assertEqual(spanclock.FakeClock(10**9, 0).next_token(first.text).id.time_ns, 10**9 + 51)
+        bounds = east.convert(first.text)
+        self.assertTrue(-1020 < bounds.earliest_ns - 10**9 <= -1010, bounds)
+        self.assertTrue(-890 <= bounds.latest_ns - 10**9 < -880, bounds)
+        for token, code in ((first.text, spanclock.Code.FOREIGN_TOKEN),
+                            *((bad, spanclock.Code.BAD_TOKEN)
+                              for bad in ("", first.text + "\0", "\ud800", "x" * 999))):
+            with self.assertRaises(spanclock.InvalidArgument) as caught:
+                east.next_token(token)
+            self.assertEqual(caught.exception.code, code)
+        self.assertRaises(TypeError, east.convert, first)
+
     def test_a_writer_and_a_wait_follow_it(self) -> None:
         with spanclock.FakeClock(1000, 5) as clock, spanclock.Writer(clock) as writer:
             clock.widen(10)

@@ -229,3 +229,21 @@ fn a_writer_and_a_wait_follow_a_fake_clock() -> Result<(), Error> {
     assert_eq!(writer.watermark(), Err(Error::CLOCK_BREAK));
     Ok(())
 }
+
+#[test]
+fn tokens_rise_and_convert_between_a_fake_clocks_scopes() -> Result<(), Error> {
+    const START: i64 = 1_000_000_000;
+    let cluster = spanclock::FakeClock::new(START, Duration::from_nanos(50))?;
+    let east = cluster.add_scope(spanclock::Scope::Region, "east", -1000, Duration::from_nanos(10))?;
+    let first = cluster.clock.next_token(None)?.text;
+    let behind = spanclock::FakeClock::new(START, Duration::ZERO)?;
+    assert_eq!(behind.clock.next_token(Some(&first))?.id.time_ns(), START + 51);
+    let bounds = east.clock.convert(&first)?;
+    assert!((-1020..=-1010).contains(&(bounds.earliest_ns - START)));
+    assert!((-890..-880).contains(&(bounds.latest_ns - START)));
+    assert_eq!(east.clock.next_token(Some(&first)), Err(Error::FOREIGN_TOKEN));
+    for bad in [String::new(), format!("{first}\0"), format!("{first}.{first}")] {
+        assert_eq!(east.clock.convert(&bad), Err(Error::BAD_TOKEN));
+    }
+    Ok(())
+}

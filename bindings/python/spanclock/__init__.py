@@ -24,7 +24,7 @@ if TYPE_CHECKING:
     from uuid import UUID
 
 __all__ = ["Clock", "Code", "Doubt", "Error", "FakeClock", "Id", "InvalidArgument", "Reading",
-           "Refused", "RemoteClock", "Scope", "Span", "Timeout", "Utc", "Writer"]
+           "Refused", "RemoteClock", "Scope", "Span", "Timeout", "Token", "Utc", "Writer"]
 
 # A wait returns to Python this often, so that it can be interrupted.
 _SLICE_S = 0.05
@@ -54,6 +54,10 @@ class Code(enum.IntEnum):
     NO_UTC = 16
     FULL = 17
     CLOSED = 18
+    BAD_TOKEN = 19
+    FOREIGN_TOKEN = 20
+    FUTURE_TOKEN = 21
+    NO_CONVERSION = 22
 
 
 _REFUSALS = (Code.NOT_SYNCED, Code.TOO_WIDE, Code.CLOCK_BREAK, Code.NO_PAGE, Code.NO_UTC)
@@ -140,6 +144,13 @@ class Reading(NamedTuple):
         return other.before(self)
 
 
+class Token(NamedTuple):
+    """An id, and the text that carries its time and timescale to another service."""
+
+    id: Id
+    text: str
+
+
 class Doubt(NamedTuple):
     """Reads whose spans touch `window` may have been wrong. It has happened `times` so far."""
 
@@ -166,7 +177,9 @@ class InvalidArgument(Error, ValueError):
 
 
 _KINDS: dict[int, type[Error]] = {
-    **dict.fromkeys(_REFUSALS, Refused), Code.TIMEOUT: Timeout, Code.ARGUMENT: InvalidArgument}
+    **dict.fromkeys(_REFUSALS, Refused), Code.TIMEOUT: Timeout,
+    **dict.fromkeys((Code.ARGUMENT, Code.BAD_TOKEN, Code.FOREIGN_TOKEN, Code.FUTURE_TOKEN),
+                    InvalidArgument)}
 
 
 def _error(code: int, reason: bytes) -> Error:
@@ -175,7 +188,7 @@ def _error(code: int, reason: bytes) -> Error:
     return error
 
 
-_native.bind(Span, Id, Utc, Reading, tuple(Scope), _error, type("Plain", (tuple,), {}))
+_native.bind(Span, Id, Utc, Reading, Token, tuple(Scope), _error, type("Plain", (tuple,), {}))
 
 
 def _path(path: str | os.PathLike[str] | None) -> bytes | None:
@@ -279,6 +292,14 @@ class Clock(_Handle):
         """Rising ids from one read, at most 2**24. They share one time."""
         return _native.next_ids(self._handle, count)
 
+    def next_token(self, after: str | None = None) -> Token:
+        """An id with its token, above the token `after`, which must be of this clock's scope."""
+        return _native.next_token(self._handle, after)
+
+    def convert(self, token: str) -> Span:
+        """Bounds on this scope's time, at the instant of a token from any of the host's scopes."""
+        return _native.convert(self._handle, token)
+
     def read(self) -> Reading:
         """As `now`, with the span's timescale."""
         return _native.read_named(self._handle)
@@ -376,6 +397,13 @@ class FakeClock(Clock):
     def begin_era(self) -> None:
         """Changes the timescale, and leaves the time as it is."""
         _native.fake_begin_era(self._handle)
+
+    def add_scope(self, scope: Scope, name: str, offset_ns: int, half_width_ns: int) -> FakeClock:
+        """The same host's clock in a region or a site, `offset_ns` ahead of the cluster's."""
+        added = FakeClock.__new__(FakeClock)
+        added._adopt(_native.fake_add_scope(self._handle, scope, name, offset_ns, half_width_ns),
+                     None)
+        return added
 
 
 class Writer(_native.Writer, _Handle):

@@ -28,6 +28,10 @@ impl Error {
     pub const NO_UTC: Self = Self(16);
     pub const FULL: Self = Self(17);
     pub const CLOSED: Self = Self(18);
+    pub const BAD_TOKEN: Self = Self(19);
+    pub const FOREIGN_TOKEN: Self = Self(20);
+    pub const FUTURE_TOKEN: Self = Self(21);
+    pub const NO_CONVERSION: Self = Self(22);
 
     /// There is no span now, but there may be one later. Waits ride these out.
     pub fn is_refusal(self) -> bool {

@@ -1,9 +1,10 @@
+use std::ffi::CString;
 use std::ptr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::error::check;
-use crate::{ffi, nanoseconds, Clock, Error, Waits};
+use crate::{ffi, nanoseconds, Clock, Error, Scope, Waits};
 
 /// For tests. It needs no agent, and moves only when it is told to.
 #[derive(Clone, Debug)]
@@ -18,6 +19,29 @@ impl FakeClock {
     pub fn new(time_ns: i64, half_width: Duration) -> Result<Self, Error> {
         let mut handle = ptr::null_mut();
         check(unsafe { ffi::spanclock_open_fake(time_ns, nanoseconds(half_width), &mut handle) })?;
+        Ok(Self { clock: Arc::new(Clock(handle, Waits::new(handle))) })
+    }
+
+    /// The same host's clock in a region or a site, `offset_ns` ahead of the cluster's.
+    pub fn add_scope(
+        &self,
+        scope: Scope,
+        name: &str,
+        offset_ns: i64,
+        half_width: Duration,
+    ) -> Result<Self, Error> {
+        let name = CString::new(name).or(Err(Error::ARGUMENT))?;
+        let mut handle = ptr::null_mut();
+        check(unsafe {
+            ffi::spanclock_fake_add_scope(
+                self.clock.0,
+                scope as _,
+                name.as_ptr(),
+                offset_ns,
+                nanoseconds(half_width),
+                &mut handle,
+            )
+        })?;
         Ok(Self { clock: Arc::new(Clock(handle, Waits::new(handle))) })
     }
 

@@ -6,6 +6,7 @@ use crate::{Doubt, Id, Span, Utc};
 
 pub const ID_TEXT_SIZE: usize = 46;
 pub const NAME_SIZE: usize = 64;
+pub const TOKEN_SIZE: usize = 128;
 
 pub type Handle = *mut c_void;
 
@@ -65,6 +66,15 @@ extern "C" {
     pub fn spanclock_id_to_uuid(id: Id, out: &mut [u8; 16]) -> c_int;
     pub fn spanclock_id_from_uuid(uuid: &[u8; 16], out: &mut Id) -> c_int;
 
+    pub fn spanclock_next_token(
+        clock: Handle,
+        after: Option<&[u8; TOKEN_SIZE]>,
+        after_ns: i64,
+        id: &mut Id,
+        token: &mut [u8; TOKEN_SIZE],
+    ) -> c_int;
+    pub fn spanclock_convert(clock: Handle, token: &[u8; TOKEN_SIZE], out: &mut Span) -> c_int;
+
     pub fn spanclock_writer_open(clock: Handle, out: &mut Handle) -> c_int;
     pub fn spanclock_writer_begin(
         writer: Handle,
@@ -82,6 +92,14 @@ extern "C" {
     pub fn spanclock_fake_widen(clock: Handle, half_width_ns: i64) -> c_int;
     pub fn spanclock_fake_refuse(clock: Handle, error: c_int) -> c_int;
     pub fn spanclock_fake_begin_era(clock: Handle) -> c_int;
+    pub fn spanclock_fake_add_scope(
+        clock: Handle,
+        scope: c_int,
+        name: *const c_char,
+        offset_ns: i64,
+        half_width_ns: i64,
+        out: &mut Handle,
+    ) -> c_int;
 
     pub fn spanclock_read(clock: Handle, out: &mut Reading) -> c_int;
     pub fn spanclock_read_all(clock: Handle, out: &mut [Reading; 3]) -> c_int;

@@ -13,6 +13,7 @@ mod error;
 mod fake;
 mod ffi;
 mod stamps;
+mod tokens;
 mod waits;
 mod writer;
 
@@ -29,6 +30,7 @@ use error::{check, written};
 pub use error::{Error, OpenError};
 pub use fake::FakeClock;
 pub use stamps::{Doubt, Id, Reading, Scope, Span, Timescale, Utc};
+pub use tokens::Token;
 use waits::{Wait, Waits};
 pub use writer::Writer;
 

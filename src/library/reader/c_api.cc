@@ -30,6 +30,8 @@ int spanclock_open_scope(const char* page, const char* scope, spanclock** out) t
                         is_directory(std::filesystem::path(clock->path()).parent_path(), ignored);
   if (error != SPANCLOCK_OK && !may_come) return error;
   if (clock->find_scope() == SPANCLOCK_ERR_NO_SCOPE) return SPANCLOCK_ERR_NO_SCOPE;
+  // So that stamps from now on can be converted.
+  if (sc::ScopeNow unused; error == SPANCLOCK_OK) clock->find_era(clock->scope(), unused);
   *out = clock.release();
   return SPANCLOCK_OK;
 } catch (const std::exception&) {
@@ -241,6 +243,16 @@ const char* spanclock_strerror(int error) {
     case SPANCLOCK_ERR_CLOSED:
       return "the queue was shut down, or the queue or writer belongs to the process that this one "
              "was forked from";
+    case SPANCLOCK_ERR_BAD_TOKEN:
+      return "the token is malformed, or in the format of a later release";
+    case SPANCLOCK_ERR_FOREIGN_TOKEN:
+      return "the token is of another cluster, another scope or a later era; only one of this "
+             "host's scopes can be converted";
+    case SPANCLOCK_ERR_FUTURE_TOKEN:
+      return "the token is further in the future than any id can be";
+    case SPANCLOCK_ERR_NO_CONVERSION:
+      return "the token can't be converted, since the time may step between its stamp and now, as "
+             "at a new era";
     default:
       return "unknown error";
   }

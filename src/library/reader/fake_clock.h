@@ -1,11 +1,15 @@
 #pragma once
 
-// The time of a handle that a user's test moves by hand. Only spanclock_open_fake makes one, and
-// such a handle never opens a page.
+// The time of a handle that a user's test moves by hand. Only spanclock_open_fake and
+// spanclock_fake_add_scope make one, and such a handle never opens a page.
 
 #include <atomic>
+#include <memory>
+#include <string_view>
 
 #include "common/time/span.h"
+#include "library/reader/conversion.h"
+#include "platform/page/layout.h"
 #include "spanclock/spanclock.h"
 
 namespace sc {
@@ -23,23 +27,37 @@ class FakeClock {
   // No sleep makes its time pass, so a wait looks again after this much real time.
   static constexpr Duration kLookEvery = 1ms;
 
+  // The cluster's scope of a new host.
+  FakeClock();
+  // Another scope of the same host. Null if the arguments are invalid, or the host has one.
+  std::unique_ptr<FakeClock> add_scope(Scope scope, std::string_view name, Duration offset,
+                                       Duration half_width) const;
+
+  Scope scope() const { return scope_; }
+  ScopesRecord scopes() const;
+
   int set(ClusterTime time);
   int advance(Duration by);
   int widen(Duration half_width);
   int refuse(int error);
-  void begin_era() { ++era_; }
+  void begin_era();
 
-  int read(Duration limit, spanclock_reading& out) const;
+  int read(Duration limit, spanclock_reading& out) const { return read(scope_, limit, out); }
+  int read(Scope scope, Duration limit, spanclock_reading& out) const;
+  // As Reader::find_era. `first` is a span from when the era began.
+  void find_era(Scope scope, ScopeNow& out, Span& first) const;
 
   // The time of its last id. Threads don't keep that, or one test's ids would raise those of the
   // next test, and of real clocks.
   std::atomic<ClusterTime>& last_id() { return last_id_; }
 
  private:
-  std::atomic<ClusterTime> time_;
-  std::atomic<Duration> half_width_;
-  std::atomic<int> refusal_ = SPANCLOCK_OK;
-  std::atomic<uint64_t> era_ = 1;
+  struct Host;
+
+  FakeClock(std::shared_ptr<Host> host, Scope scope) : host_(std::move(host)), scope_(scope) {}
+
+  const std::shared_ptr<Host> host_;
+  const Scope scope_;
   std::atomic<ClusterTime> last_id_ = ClusterTime::min();
 };
 

@@ -20,15 +20,21 @@ inline constexpr int kUniqueBits = 54;
 [[gnu::noinline]] int renew(IdStream& stream, uint64_t scope_key, uint64_t edition);
 [[gnu::noinline]] int next_fake_id(Reader& reader, Span span, ClusterTime after, spanclock_id& out);
 
-// The time for an id that must be above `floor`. False if that would lead the span too far.
-[[gnu::always_inline]] inline bool time_above(const Reader& reader, const Span& span,
-                                              ClusterTime floor, ClusterTime& time) {
+// Whether `time` is further ahead than the `latest` of any span that is within `limit()`.
+[[gnu::always_inline]] inline bool leads_too_far(ClusterTime time, const Span& span,
+                                                 const auto& limit) {
   // No healthy span is wider, so only a lead beyond this is worth a look at the limit.
   constexpr Duration kUsualLead = 2 * kPromisedHalfWidth;
 
+  return time - span.latest > kUsualLead && (time - span.earliest) / 2 >= limit();
+}
+
+// The time for an id that must be above `floor`. False if that would lead the span too far.
+[[gnu::always_inline]] inline bool time_above(const Reader& reader, const Span& span,
+                                              ClusterTime floor, ClusterTime& time) {
   time = span.latest;
   if (time <= floor) [[unlikely]] {
-    if (floor - time > kUsualLead && (floor - span.earliest) / 2 >= reader.limit()) return false;
+    if (leads_too_far(floor, span, [&] { return reader.limit(); })) return false;
     time = floor + 1ns;
   }
   return true;

@@ -170,7 +170,7 @@ int Reader::find_scope() {
 
 int Reader::scopes(ScopesRecord& out) {
   if (fake_) {
-    out = {.ids = {{kClusterScope}}};
+    out = fake_->scopes();
     return SPANCLOCK_OK;
   }
   Loaded loaded;
@@ -403,7 +403,12 @@ int Reader::read_all(PerScope<spanclock_reading>& out) try {
     return SPANCLOCK_OK;
   out = {};
   const ChecksThrow in_library;
-  if (const int error = read_named(out[scope()]); error != SPANCLOCK_OK || fake_) return error;
+  if (const int error = read_named(out[scope()]); error != SPANCLOCK_OK) return error;
+  if (fake_) {
+    for (const Scope kind : kScopes)
+      if (kind != scope()) fake_->read(kind, limit(), out[kind]);
+    return SPANCLOCK_OK;
+  }
   for (;;)
     if (const auto result = read_others(out)) return *result;
 } catch (const std::exception&) {
@@ -461,12 +466,36 @@ std::optional<int> Reader::read_others(PerScope<spanclock_reading>& out) {
   return SPANCLOCK_OK;
 }
 
+int Reader::find_era(Scope kind, ScopeNow& out) {
+  Span seen;
+  if (fake_) {
+    fake_->find_era(kind, out, seen);
+  } else {
+    admit_bus_errors();
+    const PageView& page = attachment_.load(std::memory_order_acquire)->page;
+    const PageView::Loaded loaded = page.load(kind);
+    // After the slot, since the agent writes it before one.
+    const auto scopes = page.scopes();
+    if (!scopes) return error_of(scopes.error());
+    if (loaded.generation != 0 && !loaded.intact) return SPANCLOCK_ERR_BAD_PAGE;
+    if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
+    if (loaded.record.scope_key != scopes->key(kind) || loaded.record.slot.era.id == 0)
+      return SPANCLOCK_ERR_NOT_SYNCED;
+    out.era = loaded.record.slot.era;
+    out.in_clusters_era = scopes->one_era != 0;
+    seen = loaded.record.slot.estimate.span.padded(kReadMargin);
+  }
+  if (kind == scope()) out.in_era_since = era_memory_.since(out.era.id, seen);
+  return SPANCLOCK_OK;
+}
+
 int Reader::read_utc(UtcSpan& out) {
   PerScope<spanclock_reading> all;
   const int error = scope() == Scope::cluster ? read_named(all.cluster()) : read_all(all);
   if (error != SPANCLOCK_OK) return error;
   const auto& [span, timescale] = all.cluster();
   if (fake_) {
+    if (timescale.scope_id == 0) return SPANCLOCK_ERR_NO_UTC;
     out = {UtcTime{Duration{span.earliest_ns}}, UtcTime{Duration{span.latest_ns}}};
     return SPANCLOCK_OK;
   }

@@ -7,7 +7,9 @@
 #include <string>
 
 #include "library/reader/clock_memory.h"
+#include "library/reader/conversion.h"
 #include "library/reader/edge_lines.h"
+#include "library/reader/era_memory.h"
 #include "library/reader/fake_clock.h"
 #include "library/reader/scope_choice.h"
 #include "library/reader/thread_state.h"
@@ -22,7 +24,8 @@ class Reader {
  public:
   Reader(std::string path, std::string_view scope) : choice_(scope), path_(std::move(path)) {}
   // It is never attached, so all its reads take the slowest way, and only that looks for a fake.
-  explicit Reader(std::unique_ptr<FakeClock> fake) : choice_("cluster"), fake_(std::move(fake)) {}
+  explicit Reader(std::unique_ptr<FakeClock> fake)
+      : choice_(fake->scope()), fake_(std::move(fake)) {}
   Reader(const Reader&) = delete;
   Reader& operator=(const Reader&) = delete;
   ~Reader();
@@ -48,6 +51,8 @@ class Reader {
   int read_named(spanclock_reading& out);
   // In the handle's scope, and in the others that have a span.
   int read_all(PerScope<spanclock_reading>& out);
+  // All of `out` but its span, for any of the host's scopes. Call it once attached.
+  int find_era(Scope kind, ScopeNow& out);
   int read_monotonic(Span& out);
   int read_utc(UtcSpan& out);
   // How long, by the machine's timers, until a read should be past `time`. Zero if it is.
@@ -159,6 +164,7 @@ class Reader {
   std::atomic<Duration> last_look_ = 0ns;
   ScopeChoice choice_;
   ClockMemory memory_;
+  EraMemory era_memory_;  // of the handle's scope
   const std::string path_;
   const std::unique_ptr<FakeClock> fake_;
 };

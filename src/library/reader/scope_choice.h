@@ -15,6 +15,7 @@ class ScopeChoice {
  public:
   // "cluster", "site", or a region's name.
   explicit ScopeChoice(std::string_view name);
+  explicit ScopeChoice(Scope scope) : scope_(scope) {}  // for a fake clock
 
   Scope scope() const { return scope_; }
   // The `scope_key` of the slots that the handle reads. 0 until it has given a span.

@@ -38,6 +38,7 @@ struct PageScopes {
   // All 0 until a server has told the agent. After that, 0 means that the host has no such scope.
   PerScope<ScopeId> ids;
   PerScope<std::string> names;  // for people; the page keeps 63 bytes of each
+  bool one_era = false;         // no scope has eras of its own
 
   bool operator==(const PageScopes&) const = default;
 };

@@ -93,6 +93,14 @@ NATIVE(jint, idFromUuid, jlong uuid, jlong out) {
   return spanclock_id_from_uuid(at(uuid), at(out));
 }
 
+NATIVE(jint, nextToken, jlong clock, jlong after, jlong after_ns, jlong out) {
+  return spanclock_next_token(at(clock), at(after), after_ns, at(out),
+                              at(out + (jlong)sizeof(spanclock_id)));
+}
+NATIVE(jint, convert, jlong clock, jlong token, jlong out) {
+  return spanclock_convert(at(clock), at(token), at(out));
+}
+
 NATIVE(jint, read, jlong clock, jlong out) { return spanclock_read(at(clock), at(out)); }
 NATIVE(jint, readAll, jlong clock, jlong out) { return spanclock_read_all(at(clock), at(out)); }
 NATIVE(jint, timescaleToText, jlong cluster, jlong era, jint scope, jlong id, jlong out) {
@@ -112,6 +120,10 @@ NATIVE(jint, fakeRefuse, jlong clock, jint error) {
   return spanclock_fake_refuse(at(clock), error);
 }
 NATIVE(jint, fakeBeginEra, jlong clock) { return spanclock_fake_begin_era(at(clock)); }
+NATIVE(jint, fakeAddScope, jlong clock, jint scope, jlong name, jlong offset, jlong half,
+       jlong out) {
+  return spanclock_fake_add_scope(at(clock), scope, at(name), offset, half, at(out));
+}
 
 NATIVE(jint, remoteOpen, jlong config, jlong scope, jlong out, jlong reason, jint size) {
   return spanclock_remote_open_scope(at(config), at(scope), at(out), at(reason), size);

@@ -118,6 +118,37 @@ public final class Clock implements AutoCloseable {
     }
   }
 
+  /** As {@link #nextId}, with the id's token. */
+  public Token nextToken() {
+    return nextToken(null);
+  }
+
+  /** The same, and above the token {@code after}, which is null or of this clock's scope. */
+  public Token nextToken(String after) {
+    long[] last = lastId();
+    Caller caller = handle.enter();
+    try {
+      Scratch room = caller.room(Scratch.TOKENS_SIZE);
+      Token token =
+          caller.result(Native.nextToken(handle.pointer, room.put(after), last[0], room.address)).token();
+      last[0] = token.id().timeNs();
+      return token;
+    } finally {
+      caller.uses = Caller.FREE;
+    }
+  }
+
+  /** Bounds on this scope's time, at the instant of a token from any of the host's scopes. */
+  public Span convert(String token) {
+    Caller caller = handle.enter();
+    try {
+      Scratch room = caller.room(Scratch.TOKENS_SIZE);
+      return caller.result(Native.convert(handle.pointer, room.put(token), room.address)).span(0);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
+  }
+
   /** Opens a writer, which gives ids and their watermark. */
   public IdWriter newWriter() {
     return new IdWriter(this);

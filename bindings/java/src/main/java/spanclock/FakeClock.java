@@ -16,6 +16,26 @@ public final class FakeClock implements AutoCloseable {
     clock = new Clock(Scratch.open(null, "", opener), true);
   }
 
+  private FakeClock(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** The same host's clock in a region or a site, {@code offset} ahead of the cluster's. Close it too. */
+  public FakeClock addScope(Scope scope, String name, Duration offset, Duration halfWidth) {
+    int kind = scope.ordinal();
+    long offsetNs = NANOSECONDS.convert(offset);
+    long halfNs = NANOSECONDS.convert(halfWidth);
+    Caller caller = clock.handle.enter();
+    try {
+      Scratch.Opener opener =
+          (path, text, out, reason, size) ->
+              Native.fakeAddScope(clock.handle.pointer, kind, text, offsetNs, halfNs, out);
+      return new FakeClock(new Clock(Scratch.open(null, name, opener), true));
+    } finally {
+      caller.uses = Caller.FREE;
+    }
+  }
+
   /** Give this to the code under test. */
   public Clock clock() {
     return clock;

@@ -44,6 +44,9 @@ final class Native {
   static native int idFromText(long text, long out);
   static native int idFromUuid(long uuid, long out);
 
+  static native int nextToken(long clock, long after, long afterNs, long idAndToken);
+  static native int convert(long clock, long token, long out);
+
   static native int read(long clock, long out);
   static native int readAll(long clock, long out);
   static native int timescaleToText(long cluster, long era, int scope, long scopeId, long out);
@@ -55,6 +58,7 @@ final class Native {
   static native int fakeWiden(long clock, long half);
   static native int fakeRefuse(long clock, int error);
   static native int fakeBeginEra(long clock);
+  static native int fakeAddScope(long clock, int scope, long name, long offset, long half, long out);
 
   static native int remoteOpen(long config, long scope, long out, long reason, int reasonSize);
   static native void remoteClose(long remote);

@@ -1,5 +1,6 @@
 package spanclock;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -15,6 +16,10 @@ final class Scratch {
   private static final Charset FILE_NAMES = Charset.forName(System.getProperty("native.encoding"));
   /** Scope.values() copies them at each call. */
   static final Scope[] SCOPES = Scope.values();
+  private static final int ID_SIZE = 16;
+  private static final int TOKEN_SIZE = 128;
+  /** For a {@link #token} and one that is {@link #put}. */
+  static final int TOKENS_SIZE = ID_SIZE + 2 * TOKEN_SIZE;
 
   final ByteBuffer bytes;
   final long address;
@@ -48,6 +53,23 @@ final class Scratch {
 
   Id id() {
     return new Id(word(0), word(1));
+  }
+
+  Token token() {
+    return new Token(id(), text(ID_SIZE));
+  }
+
+  /**
+   * Puts a token behind the place of a {@link #token}, and gives its address, or 0 for null. One
+   * with a zero in it, or that is too long, becomes an empty one, which the library refuses.
+   */
+  long put(String token) {
+    if (token == null) return 0;
+    final int start = ID_SIZE + TOKEN_SIZE;
+    boolean fits = token.length() < TOKEN_SIZE && token.indexOf(0) < 0;
+    byte[] text = fits ? token.getBytes(US_ASCII) : new byte[0];
+    bytes.put(start, text).put(start + text.length, (byte) 0);
+    return address + start;
   }
 
   String text(int start) {

@@ -25,7 +25,11 @@ public final class SpanclockException extends RuntimeException {
     OTHER_CLUSTER,
     NO_UTC,
     FULL,
-    CLOSED;
+    CLOSED,
+    BAD_TOKEN,
+    FOREIGN_TOKEN,
+    FUTURE_TOKEN,
+    NO_CONVERSION;
 
     private static final Reason[] ALL = values();
 

@@ -1,0 +1,68 @@
+package spanclock
+
+/*
+#include <spanclock/spanclock.h>
+
+// By value, as in spanclock.go.
+typedef struct { char text[SPANCLOCK_TOKEN_SIZE]; } token_text;
+typedef struct { spanclock_id id; token_text token; int error; } stamped;
+static stamped next_token(uintptr_t clock, _Bool follows, token_text after, int64_t after_ns) {
+  stamped s = {0};
+  s.error = spanclock_next_token((spanclock *)clock, follows ? after.text : NULL, after_ns, &s.id,
+                                 s.token.text);
+  return s;
+}
+typedef struct { spanclock_span bounds; int error; } converted;
+static converted convert(uintptr_t clock, token_text token) {
+  converted c = {0};
+  c.error = spanclock_convert((spanclock *)clock, token.text, &c.bounds);
+  return c;
+}
+*/
+import "C"
+
+import (
+	"bytes"
+	"strings"
+	"unsafe"
+)
+
+// A Token is an ID, and the text that carries its time and timescale to another service.
+type Token struct {
+	ID   ID
+	Text string
+}
+
+func bytesOf(token *C.token_text) []byte {
+	return (*[C.SPANCLOCK_TOKEN_SIZE]byte)(unsafe.Pointer(token))[:]
+}
+
+// toTokenText leaves out a text with a zero in it, and cuts a long one. The library refuses both.
+func toTokenText(text string) (token C.token_text) {
+	if !strings.Contains(text, "\x00") {
+		copy(bytesOf(&token), text)
+	}
+	return token
+}
+
+// NextToken is as Next, with the ID's token.
+func (s *Sequence) NextToken() (Token, error) { return s.nextToken(false, "") }
+
+// NextTokenAfter is the same, and above the token after, which must be of the clock's scope.
+func (s *Sequence) NextTokenAfter(after string) (Token, error) { return s.nextToken(true, after) }
+
+func (s *Sequence) nextToken(follows bool, after string) (Token, error) {
+	next := C.next_token(s.clock.number(), C._Bool(follows), toTokenText(after), C.int64_t(s.last))
+	if err := toError(next.error); err != nil {
+		return Token{}, err
+	}
+	s.last = Time(next.id.time_ns)
+	text := bytesOf(&next.token)
+	return Token{toID(next.id), string(text[:bytes.IndexByte(text, 0)])}, nil
+}
+
+// Convert gives bounds on this scope's time, at the instant of a token from any of the host's scopes.
+func (c *Clock) Convert(token string) (Span, error) {
+	result := C.convert(c.number(), toTokenText(token))
+	return toSpan(result.bounds), toError(result.error)
+}

@@ -1,0 +1,39 @@
+#include "library/reader/conversion.h"
+
+#include "common/time/delay.h"
+
+namespace sc {
+namespace {
+
+// No era begins while a span can still be read. This holds even if the host never syncs again.
+bool stays_readable_until(const ScopeNow& scope, ClusterTime time) {
+  if (time <= scope.span.earliest) return true;
+  const Rates rates = scope.era.rates();
+  const Duration real = rates.real_per_cluster.most(time - scope.span.earliest);
+  const Duration ticks = rates.real_per_tick.most(real);  // 1/(1-rho) is above 1+rho
+  return aged(scope.span, ticks, ticks, rates).half_width() <=
+         scope.era.refuse - Undelayed(scope.span, rates).gain();
+}
+
+}  // namespace
+
+bool rates_hold(const Token& stamp, const ScopeNow& from, const ScopeNow& to, const Span& bounds) {
+  // Back to a stamp in the past: neither scope has begun an era since. Scopes with eras of their
+  // own may give two of those one number.
+  const bool from_steady = stamp.timescale.era == from.era.id;
+  const bool one_era = from.in_clusters_era && to.in_clusters_era && from.era.id == to.era.id;
+  const bool to_steady = one_era || to.in_era_since <= bounds.earliest;
+  // On to a stamp in the future: neither can begin one before it.
+  return from_steady && to_steady && stays_readable_until(from, stamp.time) &&
+         stays_readable_until(to, bounds.latest);
+}
+
+std::optional<Span> convert(const Token& stamp, const ScopeNow& from, const ScopeNow& to) {
+  const RateRange real = from.era.rates().real_per_cluster;
+  const RateRange time = to.era.rates().cluster_per_real;
+  const Span bounds{to.span.earliest + time.least(real.least(stamp.time - from.span.latest)),
+                    to.span.latest + time.most(real.most(stamp.time - from.span.earliest))};
+  return rates_hold(stamp, from, to, bounds) ? std::optional(bounds) : std::nullopt;
+}
+
+}  // namespace sc

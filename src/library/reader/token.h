@@ -1,0 +1,31 @@
+#pragma once
+
+// A stamp with its timescale, and its text: "sc1-CLUSTER-ERA-SCOPE-SCOPEID-TIME". Each number has a
+// fixed count of hexadecimal digits, so a text that was cut short is no token.
+//
+// The format grows in two ways. Fields that a reader may ignore follow a dot, and this release
+// skips them. One that it must not ignore takes another digit after "sc", which this one refuses.
+
+#include <optional>
+
+#include "common/time/scope.h"
+#include "common/time/span.h"
+#include "spanclock/spanclock.h"
+
+namespace sc {
+
+struct Token {
+  ClusterTime time;
+  spanclock_timescale timescale{};
+
+  // Reads at most SPANCLOCK_TOKEN_SIZE bytes.
+  static std::optional<Token> parse(const char* text);
+  void write(char out[SPANCLOCK_TOKEN_SIZE]) const;  // NOLINT(*-avoid-c-arrays): C's buffer
+
+  Scope scope() const { return static_cast<Scope>(timescale.scope); }
+  // Whether an id of `reading`'s scope may be raised above it, by a handle that refuses past the
+  // half-width `limit`. A spanclock_error.
+  int check_against(const spanclock_reading& reading, Duration limit) const;
+};
+
+}  // namespace sc
