@@ -17,3 +17,7 @@ foreach(role merger writer)
   target_compile_features(stream_${role} PRIVATE cxx_std_20)
   target_link_libraries(stream_${role} PRIVATE spanclock::spanclock -pthread)
 endforeach()
+
+add_executable(shard shards/main.cc)
+target_compile_features(shard PRIVATE cxx_std_20)
+target_link_libraries(shard PRIVATE spanclock::spanclock -pthread)

@@ -1,0 +1,103 @@
+#pragma once
+
+// One region's accounts, and the rules that put their commits into one global history.
+//
+// Every stamp names an instant: that at which its scope's time reaches it. A commit holds its
+// accounts' locks from before that instant until after it, whichever scope stamped it. A snapshot
+// gives the state at the instant of its own stamp. So the order of those instants is a serial
+// order, and it agrees with real time.
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <spanclock/spanclock.hpp>
+#include <string>
+#include <vector>
+
+namespace shards {
+
+struct Balance {
+  size_t entries = 0;  // how many commits have changed it
+  int64_t amount = 0;
+};
+
+class Shard {
+  struct Entry {
+    bool global = false;  // stamped in the cluster's scope, and not in the region's
+    spanclk::Time time;
+    Balance balance;
+  };
+  struct Account {
+    std::mutex mutex;
+    std::vector<Entry> entries;
+  };
+
+ public:
+  // An account that no other commit or snapshot can use while this lasts.
+  class Locked {
+   public:
+    Balance balance() const { return entries_->empty() ? Balance{} : entries_->back().balance; }
+
+   private:
+    friend class Shard;
+    explicit Locked(Account& account) : lock_(account.mutex), entries_(&account.entries) {}
+    Balance add(int64_t amount, bool global, spanclk::Time time) {
+      const Balance last = balance();
+      entries_->push_back({global, time, {last.entries + 1, last.amount + amount}});
+      return balance();
+    }
+
+    std::unique_lock<std::mutex> lock_;
+    std::vector<Entry>* entries_;
+  };
+
+  explicit Shard(const std::string& scope) : region_(nullptr, scope.c_str()) {}
+
+  spanclk::Token global_stamp() const { return cluster_.next_token(); }
+
+  // Take several in the order of their names, so that no two transactions wait for each other.
+  Locked lock(const std::string& name) {
+    std::unique_lock all(accounts_mutex_);
+    Account& account = accounts_[name];
+    all.unlock();
+    return Locked(account);
+  }
+
+  // A transaction within the region waits only for the region's narrow span.
+  std::pair<Balance, Balance> commit_local(Locked& from, Locked& to, int64_t amount) {
+    const spanclk::Time time = region_.next_id().time;
+    region_.wait_past(time);
+    return {from.add(-amount, false, time), to.add(amount, false, time)};
+  }
+
+  // The second phase of one across regions. It can't be refused, and so waits out any refusal of
+  // the clock. The message's journey hides some or all of this wait.
+  Balance commit_global(Locked& account, int64_t amount, spanclk::Time time) {
+    cluster_.wait_past(time);
+    return account.add(amount, true, time);
+  }
+
+  // The balance at the instant of a token from the cluster's scope. Nothing if a local commit is so
+  // near that instant that nobody can tell which came first. To guess would let a snapshot hold a
+  // commit of one region, and lack one that had ended before it in another.
+  std::optional<Balance> read_at(const std::string& name, const std::string& token) {
+    const spanclk::Span in_cluster = cluster_.convert(token);
+    cluster_.wait_past(in_cluster.latest);  // a commit that locks after this is after the instant
+    const Locked account = lock(name);
+    const spanclk::Span in_region = region_.convert(token);
+    for (auto entry = account.entries_->rbegin(); entry != account.entries_->rend(); ++entry) {
+      const spanclk::Span& instant = entry->global ? in_cluster : in_region;
+      if (entry->time <= instant.earliest) return entry->balance;
+      if (entry->time <= instant.latest) return std::nullopt;
+    }
+    return Balance{};
+  }
+
+ private:
+  spanclk::Clock cluster_;
+  spanclk::Clock region_;
+  std::mutex accounts_mutex_;
+  std::map<std::string, Account> accounts_;
+};
+
+}  // namespace shards
