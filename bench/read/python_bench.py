@@ -14,7 +14,8 @@ CALLS = [
     "clock.now_monotonic()", "clock.next_id_span()", "clock.read()", "clock.read_all()",
     "clock.until_past_ns(0)", "clock.wait_past(0)", "clock.doubtful()",
     "clock.scope_name(spanclock.Scope.SITE)", "str(id)", "spanclock.Id.from_text(text)",
-    "clock.next_token(token)", "site.convert(token)", "id.uuid()", "remote.now()"]
+    "clock.next_token(token)", "site.convert(token)", "id.uuid()", "remote.now()",
+    "remote.next_id()", "remote.wait_past(remote.next_id().time_ns)"]
 
 
 def main() -> None:

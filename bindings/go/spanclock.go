@@ -178,7 +178,8 @@ func (c *Clock) Doubtful() (window Span, count uint64, err error) {
 // Any number of goroutines may share one.
 type RemoteClock struct{ handle *C.spanclock_remote }
 
-// OpenRemote takes an agent's configuration file, or "" for /etc/spanclock/agent.toml.
+// OpenRemote takes an agent's configuration file, or "" for the environment, or else
+// /etc/spanclock/agent.toml.
 func OpenRemote(config string) (*RemoteClock, error) { return OpenRemoteScope(config, "cluster") }
 
 // OpenRemoteScope takes a scope as OpenScope does.
@@ -209,12 +210,28 @@ func (r *RemoteClock) Now(timeout time.Duration) (Span, error) {
 
 // Read is as Now, with the span's timescale.
 func (r *RemoteClock) Read(timeout time.Duration) (Reading, error) {
-	if timeout < 0 {
-		timeout = 0
-	}
 	var reading C.spanclock_reading
-	err := toError(C.spanclock_remote_read(r.handle, C.int64_t(timeout), &reading))
+	err := toError(C.spanclock_remote_read(r.handle, toTimeout(timeout), &reading))
 	return toReading(reading), err
+}
+
+// NextID stamps an event, above this clock's earlier IDs in any goroutine.
+func (r *RemoteClock) NextID(timeout time.Duration) (ID, error) {
+	token, err := r.NextToken(timeout)
+	return token.ID, err
+}
+
+// WaitPast is commit wait: it returns once t is certainly past, or gives ErrTimeout.
+func (r *RemoteClock) WaitPast(t Time, timeout time.Duration) error {
+	return toError(C.spanclock_remote_wait_past(r.handle, C.int64_t(t), toTimeout(timeout)))
+}
+
+// toTimeout takes a negative one to have run out.
+func toTimeout(timeout time.Duration) C.int64_t {
+	if timeout < 0 {
+		return 0
+	}
+	return C.int64_t(timeout)
 }
 
 // Close must not run beside another call. Later calls give ErrArgument.

@@ -12,6 +12,12 @@ static stamped next_token(uintptr_t clock, _Bool follows, token_text after, int6
                                  s.token.text);
   return s;
 }
+static stamped remote_token(spanclock_remote *remote, _Bool follows, token_text after, int64_t timeout_ns) {
+  stamped s = {0};
+  s.error = spanclock_remote_next_token(remote, follows ? after.text : NULL, timeout_ns, &s.id,
+                                        s.token.text);
+  return s;
+}
 typedef struct { spanclock_span bounds; int error; } converted;
 static converted convert(uintptr_t clock, token_text token) {
   converted c = {0};
@@ -24,6 +30,7 @@ import "C"
 import (
 	"bytes"
 	"strings"
+	"time"
 	"unsafe"
 )
 
@@ -52,11 +59,27 @@ func (s *Sequence) NextToken() (Token, error) { return s.nextToken(false, "") }
 func (s *Sequence) NextTokenAfter(after string) (Token, error) { return s.nextToken(true, after) }
 
 func (s *Sequence) nextToken(follows bool, after string) (Token, error) {
-	next := C.next_token(s.clock.number(), C._Bool(follows), toTokenText(after), C.int64_t(s.last))
+	token, err := toToken(C.next_token(s.clock.number(), C._Bool(follows), toTokenText(after), C.int64_t(s.last)))
+	if err == nil {
+		s.last = token.ID.Time
+	}
+	return token, err
+}
+
+// NextToken is as NextID, with the ID's token.
+func (r *RemoteClock) NextToken(timeout time.Duration) (Token, error) {
+	return toToken(C.remote_token(r.handle, false, C.token_text{}, toTimeout(timeout)))
+}
+
+// NextTokenAfter is the same, and above the token after, which must be of the clock's scope.
+func (r *RemoteClock) NextTokenAfter(after string, timeout time.Duration) (Token, error) {
+	return toToken(C.remote_token(r.handle, true, toTokenText(after), toTimeout(timeout)))
+}
+
+func toToken(next C.stamped) (Token, error) {
 	if err := toError(next.error); err != nil {
 		return Token{}, err
 	}
-	s.last = Time(next.id.time_ns)
 	text := bytesOf(&next.token)
 	return Token{toID(next.id), string(text[:bytes.IndexByte(text, 0)])}, nil
 }

@@ -738,6 +738,34 @@ static PyObject* remote_now_utc(PyObject* module, PyObject* arguments) {
   return utc_or_raise(module, error, &utc);
 }
 
+static PyObject* remote_next_token(PyObject* module, PyObject* arguments) {
+  PyObject* handle = NULL;
+  PyObject* text = NULL;
+  long long timeout = 0;
+  if (!PyArg_ParseTuple(arguments, "OLO", &handle, &timeout, &text)) return NULL;
+  spanclock_remote* remote = unwrap(handle, kRemote);
+  if (remote == NULL) return NULL;
+  const char* after = text != Py_None ? to_token(text) : NULL;
+  if (text != Py_None && after == NULL) return NULL;
+  spanclock_id id;
+  char token[SPANCLOCK_TOKEN_SIZE];
+  PyThreadState* thread = PyEval_SaveThread();
+  const int error = spanclock_remote_next_token(remote, after, timeout, &id, token);
+  PyEval_RestoreThread(thread);
+  return token_or_raise(module, error, &id, token);
+}
+
+/* The arguments (handle, timeout, time). */
+static PyObject* remote_wait_past(PyObject* module, PyObject* arguments) {
+  long long numbers[2] = {0, 0};
+  spanclock_remote* remote = handle_and(arguments, kRemote, numbers);
+  if (remote == NULL) return NULL;
+  PyThreadState* thread = PyEval_SaveThread();
+  const int error = spanclock_remote_wait_past(remote, numbers[1], numbers[0]);
+  PyEval_RestoreThread(thread);
+  return none_or_raise(module, error);
+}
+
 static PyMethodDef methods[] = {
     {"bind", bind, METH_VARARGS, NULL},
     {"open_clock", open_clock, METH_VARARGS, NULL},
@@ -775,6 +803,8 @@ static PyMethodDef methods[] = {
     {"fake_add_scope", fake_add_scope, METH_VARARGS, NULL},
     {"open_remote", open_remote, METH_VARARGS, NULL},
     {"remote_read", remote_read, METH_VARARGS, NULL},
+    {"remote_next_token", remote_next_token, METH_VARARGS, NULL},
+    {"remote_wait_past", remote_wait_past, METH_VARARGS, NULL},
     {"remote_now_utc", remote_now_utc, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -10,6 +10,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <ranges>
 #include <spanclock/spanclock.hpp>
 #include <string>
 #include <vector>
@@ -85,10 +86,10 @@ class Shard {
     cluster_.wait_past(in_cluster.latest);  // a commit that locks after this is after the instant
     const Locked account = lock(name);
     const spanclk::Span in_region = region_.convert(token);
-    for (auto entry = account.entries_->rbegin(); entry != account.entries_->rend(); ++entry) {
-      const spanclk::Span& instant = entry->global ? in_cluster : in_region;
-      if (entry->time <= instant.earliest) return entry->balance;
-      if (entry->time <= instant.latest) return std::nullopt;
+    for (const Entry& entry : std::views::reverse(*account.entries_)) {
+      const spanclk::Span& instant = entry.global ? in_cluster : in_region;
+      if (entry.time <= instant.earliest) return entry.balance;
+      if (entry.time <= instant.latest) return std::nullopt;
     }
     return Balance{};
   }

@@ -249,7 +249,8 @@ int spanclock_fake_add_scope(spanclock* clock, int scope, const char* name, int6
                              int64_t half_width_ns, spanclock** out);
 
 /* Remote reads ask the servers each time, and so need no agent and trust no local clock.
- * `config` is an agent's configuration file; NULL means /etc/spanclock/agent.toml. On
+ * `config` is an agent's configuration file. NULL means /etc/spanclock/agent.toml, unless
+ * $SPANCLOCK_SEEDS is set, with $SPANCLOCK_SITE and $SPANCLOCK_HOST_KEYS or its _FILE. On
  * SPANCLOCK_ERR_CONFIG, up to `reason_size` bytes of `reason` (which may be NULL) say why. */
 typedef struct spanclock_remote spanclock_remote;
 int spanclock_remote_open(const char* config, spanclock_remote** out, char* reason,
@@ -263,6 +264,14 @@ int spanclock_remote_now(spanclock_remote* remote, int64_t timeout_ns, spanclock
 int spanclock_remote_read(spanclock_remote* remote, int64_t timeout_ns, spanclock_reading* out);
 /* The interval contains UTC as it was at some moment during the call. */
 int spanclock_remote_now_utc(spanclock_remote* remote, int64_t timeout_ns, spanclock_utc* out);
+/* As spanclock_next_id and spanclock_next_token, for one remote read each. An id is above all that
+ * the handle had given when the call began, on any thread. */
+int spanclock_remote_next_id(spanclock_remote* remote, int64_t timeout_ns, spanclock_id* out);
+int spanclock_remote_next_token(spanclock_remote* remote, const char* after, int64_t timeout_ns,
+                                spanclock_id* id, char token[SPANCLOCK_TOKEN_SIZE]);
+/* Commit wait: returns 0 once a remote read has had earliest_ns > time_ns. It sleeps between reads,
+ * and rides out silent servers and spans that are too wide. */
+int spanclock_remote_wait_past(spanclock_remote* remote, int64_t time_ns, int64_t timeout_ns);
 void spanclock_remote_close(spanclock_remote* remote);
 
 #ifdef __cplusplus

@@ -473,7 +473,8 @@ class Queue {
 // Asks the servers at every read, and so needs no agent and trusts no local clock.
 class RemoteClock {
  public:
-  // An agent's configuration file; by default /etc/spanclock/agent.toml. `scope` is as for Clock.
+  // An agent's configuration file; by default the environment, or else /etc/spanclock/agent.toml.
+  // `scope` is as for Clock.
   explicit RemoteClock(const char* config = nullptr, const char* scope = nullptr) {
     spanclock_remote* handle = nullptr;
     std::array<char, 512> reason{};
@@ -501,7 +502,27 @@ class RemoteClock {
     return detail::from_c(reading);
   }
 
+  // Above this clock's earlier ids, on any thread.
+  Id next_id(detail::Timeout timeout) const { return next_token(timeout).id; }
+  Token next_token(detail::Timeout timeout) const { return token_above(nullptr, timeout); }
+  Token next_token(const std::string& after, detail::Timeout timeout) const {
+    return token_above(detail::whole(after, SPANCLOCK_ERR_BAD_TOKEN), timeout);
+  }
+  // Commit wait. False on a timeout.
+  [[nodiscard]] bool wait_past(Time time, detail::Timeout timeout) const {
+    return detail::in_time(
+        spanclock_remote_wait_past(handle_.get(), detail::to_c(time), timeout.ns));
+  }
+
  private:
+  Token token_above(const char* after, detail::Timeout timeout) const {
+    spanclock_id id{};
+    std::array<char, SPANCLOCK_TOKEN_SIZE> text{};
+    detail::require(
+        spanclock_remote_next_token(handle_.get(), after, timeout.ns, &id, text.data()));
+    return {Id(id), text.data()};
+  }
+
   std::unique_ptr<spanclock_remote, void (*)(spanclock_remote*)> handle_{nullptr,
                                                                          spanclock_remote_close};
 };

@@ -251,6 +251,13 @@ public final class JavaTest {
         Span span = remote.now(LONG);
         assert !span.isBefore(before) && !span.isAfter(clock.now());
       }
+      Token local = clock.nextToken();
+      long far = remote.nextToken(local.text(), LONG).id().timeNs();
+      assert local.id().timeNs() < far && far < remote.nextId(LONG).timeNs();
+      remote.waitPast(far + 20_000_000, LONG);
+      assert clock.now().latestNs() > far + 20_000_000;
+      assert reason(() -> remote.nextToken("", LONG)) == Reason.BAD_TOKEN;
+      assert reason(() -> remote.waitPast(Long.MAX_VALUE, Duration.ofMillis(10))) == Reason.TIMEOUT;
     }
   }
 

@@ -211,6 +211,16 @@ class Live(unittest.TestCase):
         self.assertRaises(OverflowError, self.here.wait_past, 2**63)
         self.assertIsNone(self.here.doubtful())
 
+    def test_remote_ids_and_waits_keep_order_with_local_ones(self) -> None:
+        remote = spanclock.RemoteClock(os.environ["AGENT_CONFIG"])
+        local = self.here.next_token()
+        far = remote.next_token(local.text, 30)
+        self.assertTrue(local.id < far.id < remote.next_id(30))
+        remote.wait_past(far.id.time_ns + 20_000_000)
+        self.assertGreater(self.here.now().latest_ns, far.id.time_ns + 20_000_000)
+        self.assertRaises(spanclock.InvalidArgument, remote.next_token, "")
+        self.assertRaises(spanclock.Timeout, remote.wait_past, 2**62, 0.01)
+
     def test_remote_reads_agree_with_local_ones_in_threads_and_children(self) -> None:
         remote = self.enterContext(spanclock.RemoteClock(os.environ["AGENT_CONFIG"]))
 
@@ -235,7 +245,8 @@ class Fake(unittest.TestCase):
         cluster = spanclock.FakeClock(10**9, 50)
         east = cluster.add_scope(spanclock.Scope.REGION, "east", -1000, 10)
         first = cluster.next_token()
-        self.assertEqual(spanclock.FakeClock(10**9, 0).next_token(first.text).id.time_ns, 10**9 + 51)
+        behind = spanclock.FakeClock(10**9, 0)
+        self.assertEqual(behind.next_token(first.text).id.time_ns, 10**9 + 51)
         bounds = east.convert(first.text)
         self.assertTrue(-1020 < bounds.earliest_ns - 10**9 <= -1010, bounds)
         self.assertTrue(-890 <= bounds.latest_ns - 10**9 < -880, bounds)

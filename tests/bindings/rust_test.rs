@@ -197,6 +197,20 @@ fn remote_reads_agree_with_local_ones() {
 }
 
 #[test]
+fn remote_ids_and_waits_keep_order_with_local_ones() -> Result<(), Error> {
+    let clock = ready_clock("SPANCLOCK_PAGE", "cluster");
+    let remote = RemoteClock::open(Some(&path_in("AGENT_CONFIG"))).unwrap();
+    let local = clock.next_token(None)?;
+    let far = remote.next_token(Some(&local.text), LONG)?.id;
+    assert!(local.id < far && far < remote.next_id(LONG)?);
+    remote.wait_past(far.time_ns() + 20_000_000, LONG)?;
+    assert!(clock.now()?.latest_ns > far.time_ns() + 20_000_000);
+    assert_eq!(remote.next_token(Some(""), LONG), Err(Error::BAD_TOKEN));
+    assert_eq!(remote.wait_past(i64::MAX, Duration::from_millis(10)), Err(Error::TIMEOUT));
+    Ok(())
+}
+
+#[test]
 fn utc_is_that_of_the_reference() {
     let ahead = Duration::from_secs(env::var("UTC_AHEAD_S").unwrap().parse().unwrap());
     let truth = || (UNIX_EPOCH.elapsed().unwrap() + ahead).as_nanos() as i64;
@@ -234,7 +248,8 @@ fn a_writer_and_a_wait_follow_a_fake_clock() -> Result<(), Error> {
 fn tokens_rise_and_convert_between_a_fake_clocks_scopes() -> Result<(), Error> {
     const START: i64 = 1_000_000_000;
     let cluster = spanclock::FakeClock::new(START, Duration::from_nanos(50))?;
-    let east = cluster.add_scope(spanclock::Scope::Region, "east", -1000, Duration::from_nanos(10))?;
+    let east =
+        cluster.add_scope(spanclock::Scope::Region, "east", -1000, Duration::from_nanos(10))?;
     let first = cluster.clock.next_token(None)?.text;
     let behind = spanclock::FakeClock::new(START, Duration::ZERO)?;
     assert_eq!(behind.clock.next_token(Some(&first))?.id.time_ns(), START + 51);

@@ -104,6 +104,81 @@ auto throws(const char* text) {
   return testing::ThrowsMessage<std::system_error>(testing::HasSubstr(text));
 }
 
+TEST_F(Remote, IdsRiseAsSpansNarrowAndAWaitEndsOnlyOnceTheirTimeIsPast) {
+  const spanclk::RemoteClock remote(config);
+  half_width = 20ms;
+  const ClusterTime before = true_time();
+  const spanclk::Token first = remote.next_token(kPatience);
+  EXPECT_GE(first.id.time.time_since_epoch(), before.time_since_epoch() + 20ms);
+  half_width = 0ms;
+  const spanclk::Id second = remote.next_id(kPatience);
+  EXPECT_GT(second.time, first.id.time);
+  EXPECT_GT(spanclk::RemoteClock(config).next_token(first.text, kPatience).id.time, first.id.time);
+  half_width = 20ms;
+  ASSERT_TRUE(remote.wait_past(second.time, kPatience));
+  EXPECT_GT(true_time().time_since_epoch() - 20ms, second.time.time_since_epoch());
+  EXPECT_FALSE(remote.wait_past(spanclk::Time::max(), 30ms));
+}
+
+TEST_F(Remote, ABadTokenMovesNoId) {
+  const spanclk::RemoteClock remote(config);
+  const std::string good = remote.next_token(kPatience).text;
+  for (const auto& bad :
+       {std::pair{good.substr(1), SPANCLOCK_ERR_BAD_TOKEN},
+        {spanclk::FakeClock({}, 0ns).next_token().text, SPANCLOCK_ERR_FOREIGN_TOKEN},
+        {good.substr(0, good.size() - 16) + "3000000000000000", SPANCLOCK_ERR_FUTURE_TOKEN}}) {
+    EXPECT_THAT([&] { remote.next_token(bad.first, kPatience); },
+                testing::ThrowsMessage<std::system_error>(spanclock_strerror(bad.second)));
+  }
+  const spanclk::Id id = remote.next_id(kPatience);
+  EXPECT_LT(id.time.time_since_epoch(), true_time().time_since_epoch() + 1min);
+}
+
+TEST_F(Remote, AWaitRidesOutRefusalsAndSilence) {
+  const spanclk::RemoteClock remote(config);
+  const spanclk::Id id = remote.next_id(kPatience);
+  half_width = 1s;
+  EXPECT_FALSE(remote.wait_past(id.time - 1h, 100ms)) << "a refused span proves nothing";
+  const std::jthread mend([this] {
+    std::this_thread::sleep_for(60ms);
+    silent = 3;
+    half_width = 0ms;
+    std::this_thread::sleep_for(60ms);
+    silent = 0;
+  });
+  EXPECT_TRUE(remote.wait_past(id.time, kPatience));
+}
+
+// NOLINTBEGIN(concurrency-mt-unsafe): a forked child has one thread
+TEST_F(Remote, TheEnvironmentCanTakeThePlaceOfBothFiles) {
+  const Seeds seeds = must(load_agent_config(config)).seeds;
+  const std::string keys = must(read_file(folder / "host.keys"));
+  const auto refused = [](const char* why) {
+    EXPECT_THAT([] { spanclk::RemoteClock{}; },
+                testing::ThrowsMessage<std::system_error>(testing::HasSubstr(why)));
+  };
+  Child child([&] {
+    setenv("SPANCLOCK_SEEDS", (seeds[0] + ", " + seeds[1] + ',').c_str(), 1);
+    refused("set SPANCLOCK_SITE");
+    spanclk::RemoteClock(config).now(kPatience);  // a file that is named comes first
+    setenv("SPANCLOCK_SITE", "a", 1);
+    refused("set either");
+    setenv("SPANCLOCK_HOST_KEYS_FILE", (folder / "host.keys").c_str(), 1);
+    spanclk::RemoteClock().now(kPatience);
+    setenv("SPANCLOCK_HOST_KEYS", keys.c_str(), 1);
+    refused("set either");
+    unsetenv("SPANCLOCK_HOST_KEYS_FILE");
+    spanclk::RemoteClock().now(kPatience);
+    setenv("SPANCLOCK_HOST_KEYS", keys.substr(0, keys.size() - 9).c_str(), 1);
+    refused("SPANCLOCK_HOST_KEYS:");
+    setenv("SPANCLOCK_SEEDS", "127.0.0.1:port", 1);
+    refused("SPANCLOCK_SEEDS is unusable");
+    return 0;
+  });
+  EXPECT_EQ(child.wait(), 0);
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
 TEST_F(Remote, ManyThreadsShareAHandle) {
   const spanclk::RemoteClock remote(config);
   std::vector<std::jthread> threads(20);

@@ -26,6 +26,11 @@ int error_converting(const spanclk::Clock& clock, const std::string& token) {
   return error_of([&] { clock.convert(token); });
 }
 
+std::string with(std::string token, size_t place, char other) {
+  token.at(place) = other;
+  return token;
+}
+
 constexpr Time kStart{1000s};
 
 class Tokens : public testing::Test {
@@ -53,19 +58,19 @@ TEST_F(Tokens, ABadOneGetsItsOwnErrorAndMovesNothing) {
   const std::string good = FakeClock(kStart + 100ms, 5ms).next_token().text;
   std::vector<std::pair<std::string, int>> bad{
       {east.next_token().text, SPANCLOCK_ERR_FOREIGN_TOKEN},
-      {"sc1-1" + good.substr(5), SPANCLOCK_ERR_FOREIGN_TOKEN},
+      {with(good, 4, '1'), SPANCLOCK_ERR_FOREIGN_TOKEN},
       {later.next_token().text, SPANCLOCK_ERR_FOREIGN_TOKEN},
       {ahead.next_token().text, SPANCLOCK_ERR_FUTURE_TOKEN},
       {good.substr(0, good.size() - 16) + "7fffffffffffffff", SPANCLOCK_ERR_FUTURE_TOKEN},
       {good.substr(0, good.size() - 16) + "ffffffffffffffff", SPANCLOCK_ERR_BAD_TOKEN},
-      {"sc2" + good.substr(3), SPANCLOCK_ERR_BAD_TOKEN},
+      {with(good, 2, '2'), SPANCLOCK_ERR_BAD_TOKEN},
       {good + "0", SPANCLOCK_ERR_BAD_TOKEN},
       {good + '\0', SPANCLOCK_ERR_BAD_TOKEN},
       {good + ".\n", SPANCLOCK_ERR_BAD_TOKEN},
       {good + '.' + std::string(SPANCLOCK_TOKEN_SIZE, '0'), SPANCLOCK_ERR_BAD_TOKEN}};
   for (size_t n = 0; n < good.size(); ++n) {
     bad.emplace_back(good.substr(0, n), SPANCLOCK_ERR_BAD_TOKEN);
-    bad.emplace_back(std::string(good).replace(n, 1, "\xff"), SPANCLOCK_ERR_BAD_TOKEN);
+    bad.emplace_back(with(good, n, '\xff'), SPANCLOCK_ERR_BAD_TOKEN);
   }
   for (const auto& [token, error] : bad) EXPECT_EQ(error_after(cluster, token), error) << token;
   EXPECT_EQ(cluster.next_id().time, kStart + 5ms);
@@ -87,7 +92,7 @@ TEST_F(Tokens, OnlyThisHostsScopesAreConverted) {
       EXPECT_EQ(error_converting(*clock, from->next_token().text), SPANCLOCK_ERR_FOREIGN_TOKEN);
   }
   const std::string token = cluster.next_token().text;
-  EXPECT_EQ(error_converting(east, "sc1-1" + token.substr(5)), SPANCLOCK_ERR_FOREIGN_TOKEN);
+  EXPECT_EQ(error_converting(east, with(token, 4, '1')), SPANCLOCK_ERR_FOREIGN_TOKEN);
   EXPECT_EQ(error_converting(east, FakeClock(kStart + 1h, 0ms).next_token().text),
             SPANCLOCK_ERR_FUTURE_TOKEN);
   cluster.widen(1s);

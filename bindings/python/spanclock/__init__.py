@@ -421,7 +421,7 @@ class RemoteClock(_Handle):
 
     def __init__(self, config: str | os.PathLike[str] | None = None, *,
                  scope: str | None = None) -> None:
-        """`config` is an agent's configuration file; by default /etc/spanclock/agent.toml."""
+        """`config` is an agent's file; by default the environment, or /etc/spanclock/agent.toml."""
         self._handle = _native.open_remote(_path(config), scope)
 
     def now(self, timeout: float = 1.0) -> Span:
@@ -433,10 +433,21 @@ class RemoteClock(_Handle):
     def now_utc(self, timeout: float = 1.0) -> Utc:
         return self._ask(_native.remote_now_utc, timeout)
 
-    def _ask(self, call: Callable[[object, int], _Result], timeout: float) -> _Result:
+    def next_id(self, timeout: float = 1.0) -> Id:
+        """Above this clock's earlier ids, on any thread."""
+        return self.next_token(None, timeout).id
+
+    def next_token(self, after: str | None = None, timeout: float = 1.0) -> Token:
+        return self._ask(_native.remote_next_token, timeout, after)
+
+    def wait_past(self, time_ns: int, timeout: float | None = None) -> None:
+        """Commit wait: returns once `time_ns` is certainly past, or raises Timeout."""
+        self._ask(_native.remote_wait_past, math.inf if timeout is None else timeout, time_ns)
+
+    def _ask(self, call: Callable[..., _Result], timeout: float, *more: object) -> _Result:
         for slice_ns in _slices(timeout, _REMOTE_SLICE_S):
             try:
-                return call(self._handle, slice_ns)
+                return call(self._handle, slice_ns, *more)
             except Error as error:
                 if error.code not in (Code.TIMEOUT, Code.CONFIG):  # either way, no server answered
                     raise

@@ -115,6 +115,15 @@ extern "C" {
     ) -> c_int;
     pub fn spanclock_remote_read(remote: Handle, timeout_ns: i64, out: &mut Reading) -> c_int;
     pub fn spanclock_remote_now_utc(remote: Handle, timeout_ns: i64, out: &mut Utc) -> c_int;
+    pub fn spanclock_remote_next_id(remote: Handle, timeout_ns: i64, out: &mut Id) -> c_int;
+    pub fn spanclock_remote_next_token(
+        remote: Handle,
+        after: Option<&[u8; TOKEN_SIZE]>,
+        timeout_ns: i64,
+        id: &mut Id,
+        token: &mut [u8; TOKEN_SIZE],
+    ) -> c_int;
+    pub fn spanclock_remote_wait_past(remote: Handle, time_ns: i64, timeout_ns: i64) -> c_int;
     pub fn spanclock_remote_close(remote: Handle);
 }
 

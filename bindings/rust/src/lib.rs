@@ -207,7 +207,8 @@ unsafe impl Send for RemoteClock {}
 unsafe impl Sync for RemoteClock {}
 
 impl RemoteClock {
-    /// `config` is an agent's configuration file; by default /etc/spanclock/agent.toml.
+    /// `config` is an agent's configuration file; by default the environment, or else
+    /// /etc/spanclock/agent.toml.
     pub fn open(config: Option<&Path>) -> Result<Self, OpenError> {
         Self::open_scope(config, "cluster")
     }
@@ -242,7 +243,24 @@ impl RemoteClock {
             .map(Reading::from_c)
     }
 
-    /// The same, for UTC.
+    /// Stamps an event, above this clock's earlier ids on any thread.
+    pub fn next_id(&self, timeout: Duration) -> Result<Id, Error> {
+        written(|id| unsafe { ffi::spanclock_remote_next_id(self.0, nanoseconds(timeout), id) })
+    }
+
+    /// The same with its token, above the token `after`, which must be of this clock's scope.
+    pub fn next_token(&self, after: Option<&str>, timeout: Duration) -> Result<Token, Error> {
+        Token::after(after, |after, id, text| unsafe {
+            ffi::spanclock_remote_next_token(self.0, after, nanoseconds(timeout), id, text)
+        })
+    }
+
+    /// Commit wait: returns once `time_ns` is certainly past, or gives [`Error::TIMEOUT`].
+    pub fn wait_past(&self, time_ns: i64, timeout: Duration) -> Result<(), Error> {
+        check(unsafe { ffi::spanclock_remote_wait_past(self.0, time_ns, nanoseconds(timeout)) })
+    }
+
+    /// As [`now`](Self::now), for UTC.
     pub fn now_utc(&self, timeout: Duration) -> Result<Utc, Error> {
         written(|out| unsafe { ffi::spanclock_remote_now_utc(self.0, nanoseconds(timeout), out) })
     }

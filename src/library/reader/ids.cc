@@ -7,14 +7,11 @@
 #include "platform/os/no_cancel.h"
 
 namespace sc {
-namespace {
 
 // The kernel's own generator is copied too, unless the hypervisor tells it of the restore.
 uint64_t draw_unique() {
   return (random_u64() ^ cycles()) % ((uint64_t{1} << kUniqueBits) - SPANCLOCK_LARGEST_BATCH);
 }
-
-}  // namespace
 
 int renew(IdStream& stream, uint64_t scope_key, uint64_t edition) try {
   const ChecksThrow in_library;

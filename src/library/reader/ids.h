@@ -17,6 +17,7 @@ namespace sc {
 // All that a UUID has room for beside the nanoseconds.
 inline constexpr int kUniqueBits = 54;
 
+uint64_t draw_unique();
 [[gnu::noinline]] int renew(IdStream& stream, uint64_t scope_key, uint64_t edition);
 [[gnu::noinline]] int next_fake_id(Reader& reader, Span span, ClusterTime after, spanclock_id& out);
 

@@ -102,14 +102,7 @@ KeyRing flipped(KeyRing ring) {
   return ring;
 }
 
-Result<Table> open_keys(const Path& file, std::string_view kind) {
-  Table top = TRY(Table::load(file));
-  std::error_code ignored;
-  using std::filesystem::perms;
-  if ((status(file, ignored).permissions() & (perms::others_read | perms::others_write)) !=
-      perms::none) {
-    return fail("{0}: every user has access to these keys; run chmod 600 {0}", file.native());
-  }
+void check_heading(const Table& top, std::string_view kind) {
   top.require({"version", "kind"});
   if (top.integer("version", 0, std::numeric_limits<int64_t>::max()) != kFormat) {
     top.reject("version", fmt::format("is not {}, the only one this program reads", kFormat));
@@ -118,7 +111,22 @@ Result<Table> open_keys(const Path& file, std::string_view kind) {
       found && *found != kind && !(kind == "admin" && *found == kReadOnly)) {
     top.reject("kind", fmt::format("is {}; give a file of {} keys", toml_string(*found), kind));
   }
+}
+
+Result<Table> open_keys(const Path& file, std::string_view kind) {
+  Table top = TRY(Table::load(file));
+  std::error_code ignored;
+  using std::filesystem::perms;
+  if ((status(file, ignored).permissions() & (perms::others_read | perms::others_write)) !=
+      perms::none) {
+    return fail("{0}: every user has access to these keys; run chmod 600 {0}", file.native());
+  }
+  check_heading(top, kind);
   return top;
+}
+
+Result<HostKeys> read_host_keys(const Table& top) {
+  return top.finish(HostKeys{read_id(top, "cluster"), read_id(top, "id"), read_ring(top, "host")});
 }
 
 }  // namespace
@@ -166,8 +174,13 @@ Result<AdminKeys> load_admin_keys(const Path& file) {
 }
 
 Result<HostKeys> load_host_keys(const Path& file) {
-  const Table top = TRY(open_keys(file, "host"));
-  return top.finish(HostKeys{read_id(top, "cluster"), read_id(top, "id"), read_ring(top, "host")});
+  return open_keys(file, "host").and_then(read_host_keys);
+}
+
+Result<HostKeys> parse_host_keys(std::string_view text, const std::string& source) {
+  const Table top = TRY(Table::parse(text, source));
+  check_heading(top, "host");
+  return read_host_keys(top);
 }
 
 Result<> write_keys(const Path& file, const ServerKeys& keys, Sync sync) {

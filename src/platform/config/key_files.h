@@ -30,6 +30,8 @@ bool takes_back(const KeyStage& stage, const ServerKeys& before, const ServerKey
 Result<ServerKeys> load_server_keys(const Path& file);
 Result<AdminKeys> load_admin_keys(const Path& file);  // or read-only ones
 Result<HostKeys> load_host_keys(const Path& file);
+// From the text of such a file. `source` is for messages.
+Result<HostKeys> parse_host_keys(std::string_view text, const std::string& source);
 
 Result<> write_keys(const Path& file, const ServerKeys& keys, Sync sync = Sync::durable);
 Result<> write_keys(const Path& file, const AdminKeys& keys, Sync sync = Sync::durable);

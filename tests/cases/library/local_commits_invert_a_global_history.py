@@ -39,12 +39,12 @@ def faults(w: World, ledger: Ledger) -> None:
     go_on(ledger, 50)
 
 
-def is_caught(w: World, program: str, accounts: int) -> bool:
-    for _ in range(12):
-        ledger = Ledger(w, f"build/tests/shards/{program}", DELAY_MS, accounts)
+def is_caught(w: World, part: str) -> bool:
+    for tries in range(1, 13):
+        ledger = Ledger(w, f"build/tests/shards/shard_without_{part}", DELAY_MS, accounts=6)
         ledger.run(lambda: time.sleep(2))
         if found := anomaly(ledger.record):
-            print(f"{program}, in round {_ + 1}: {found[:60]}")
+            print(f"without the {part}, at try {tries}: {found[:60]}")
             return True
     return False
 
@@ -67,5 +67,5 @@ with World(relayed=True) as w:
         print(f"{kind}: {len(took)}, median {statistics.median(took or [0]):.1f} ms")
     if found := anomaly(sound.record):
         verdict(True, found)
-    missed = [x for x in ("shard_without_conversion", "shard_without_wait") if not is_caught(w, x, 6)]
-    verdict(missed, f"{len(sound.errors)} errors; the record shows nothing wrong with {missed}")
+    missed = [x for x in ("conversion", "wait") if not is_caught(w, x)]
+    verdict(missed, f"{len(sound.errors)} errors; the record shows nothing wrong without {missed}")

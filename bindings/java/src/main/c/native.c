@@ -132,6 +132,13 @@ NATIVE(void, remoteClose, jlong remote) { spanclock_remote_close(at(remote)); }
 NATIVE(jint, remoteRead, jlong remote, jlong timeout, jlong out) {
   return spanclock_remote_read(at(remote), timeout, at(out));
 }
+NATIVE(jint, remoteNextToken, jlong remote, jlong after, jlong timeout, jlong out) {
+  return spanclock_remote_next_token(at(remote), at(after), timeout, at(out),
+                                     at(out + (jlong)sizeof(spanclock_id)));
+}
+NATIVE(jint, remoteWaitPast, jlong remote, jlong time, jlong timeout) {
+  return spanclock_remote_wait_past(at(remote), time, timeout);
+}
 NATIVE(jint, remoteNowUtc, jlong remote, jlong timeout, jlong out) {
   return spanclock_remote_now_utc(at(remote), timeout, at(out));
 }

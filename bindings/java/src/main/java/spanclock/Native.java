@@ -63,5 +63,7 @@ final class Native {
   static native int remoteOpen(long config, long scope, long out, long reason, int reasonSize);
   static native void remoteClose(long remote);
   static native int remoteRead(long remote, long timeoutNs, long out);
+  static native int remoteNextToken(long remote, long after, long timeoutNs, long idAndToken);
+  static native int remoteWaitPast(long remote, long timeNs, long timeoutNs);
   static native int remoteNowUtc(long remote, long timeoutNs, long out);
 }

@@ -15,7 +15,7 @@ public final class RemoteClock implements AutoCloseable {
     handle = new Handle(pointer, Native::remoteClose);
   }
 
-  /** {@code config} is an agent's configuration file, or null for /etc/spanclock/agent.toml. */
+  /** {@code config} is an agent's file, or null for the environment or else /etc/spanclock/agent.toml. */
   public static RemoteClock open(Path config) {
     return open(config, "cluster");
   }
@@ -52,7 +52,38 @@ public final class RemoteClock implements AutoCloseable {
     }
   }
 
-  /** Waits for the reads in progress. Later ones throw {@link IllegalStateException}. */
+  /** Stamps an event, above this clock's earlier ids on any thread. */
+  public Id nextId(Duration timeout) {
+    return nextToken(null, timeout).id();
+  }
+
+  /** The same with its token, above the token {@code after}, which is null or of this clock's scope. */
+  public Token nextToken(String after, Duration timeout) {
+    long timeoutNs = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
+    Caller caller = handle.enter();
+    try {
+      Scratch room = caller.room(Scratch.TOKENS_SIZE);
+      return caller.result(Native.remoteNextToken(handle.pointer, room.put(after), timeoutNs, room.address)).token();
+    } finally {
+      caller.uses = Caller.FREE;
+    }
+  }
+
+  /**
+   * Commit wait: returns once {@code timeNs} is certainly past, or throws with the reason TIMEOUT. As
+   * a read does, it holds its thread, and no interrupt ends it.
+   */
+  public void waitPast(long timeNs, Duration timeout) {
+    long timeoutNs = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
+    Caller caller = handle.enter();
+    try {
+      Native.check(Native.remoteWaitPast(handle.pointer, timeNs, timeoutNs));
+    } finally {
+      caller.uses = Caller.FREE;
+    }
+  }
+
+  /** Waits for the calls in progress. Later ones throw {@link IllegalStateException}. */
   @Override
   public void close() {
     handle.close();

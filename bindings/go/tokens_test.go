@@ -1,0 +1,28 @@
+package spanclock
+
+import (
+	"os"
+	"testing"
+	"time"
+)
+
+func TestRemoteIDsAndWaitsKeepOrderWithLocalOnes(t *testing.T) {
+	const long, later = 30 * time.Second, 20_000_000
+	clock, remote := must(Open("")), must(OpenRemote(os.Getenv("AGENT_CONFIG")))
+	defer clock.Close()
+	defer remote.Close()
+	local := must(clock.NewSequence().NextToken())
+	far := must(remote.NextTokenAfter(local.Text, long)).ID
+	if !local.ID.Less(far) || !far.Less(must(remote.NextID(long))) {
+		t.Errorf("ids don't rise through %v", far)
+	}
+	if err := remote.WaitPast(far.Time+later, long); err != nil || must(clock.Now()).Latest <= far.Time+later {
+		t.Errorf("the wait ended early, with %v", err)
+	}
+	if _, err := remote.NextTokenAfter("", long); err != ErrBadToken {
+		t.Errorf("an empty token gives %v", err)
+	}
+	if err := remote.WaitPast(1<<62, 10*time.Millisecond); err != ErrTimeout {
+		t.Errorf("an endless wait gives %v", err)
+	}
+}
