@@ -24,7 +24,14 @@ In seed 831000694, a site's two servers freeze for 32 ms, 60 ms from the other s
 We thought that no rule is both safe in the one run and smooth in the other. But [the other site can tell the two apart](bugs/windows/frozen-servers-challenge-without-witnesses.md).
 
 Of 3,000 seeds from 831000001, that was the only such run, and 20 failed otherwise. Five of those pass on 0.6.0. One is a width that the rule on dissent costs (831000112), and one fails on 0.6.0 at other seeds of its scenario (831000198).
-The rest are untraced: 831000171, 831000499 and 831001572.
+Another model traced the rest:
+
+| seed | cause | of 60 seeds of its scenario, on 0.6.0 and now |
+| --- | --- | --- |
+| 831000171 | A rebooted host with no servers of its own gets its first time 4.8 s later, by its look in the cold back-off's rounds of 2 s. | 0 and 2 |
+| 831000499 | A rebooted host backs off likewise and takes another site's time. Some of its reads are still refused 1.5 s later. | 29 and 29 |
+| 831001572 | One wild host during a reboot of all servers: [the price of covering dissent](dissent-among-near-hosts.md). | not run |
+
 
 On 57b6c342, 8,000 seeds from 840000001 ran at level 3, and 2,000 from 841000001 at level 4. Of those, 44 and 28 failed by a width or a refusal. The judge called four wrong, all at level 3.
 
@@ -35,3 +42,23 @@ On 57b6c342, 8,000 seeds from 840000001 ran at level 3, and 2,000 from 841000001
 | 840005615 | A sound host reported a doubtful window, beside a server whose wall clock stepped in a cut | passes |
 
 The last three were challenges too, and the same rule mended them. None has a read out of order.
+
+Seed 840001663 breaks the assumption on a host's clocks, and stays within the 4 s that the manual allows for a jump of the size of the jitter.
+
+## The reviewers' own mends
+
+Another model read the five commits that nobody had reviewed.
+
+| commit | finding |
+| --- | --- |
+| aa06c235 | A challenge [still silenced the dissenter](bugs/handbacks/late-site-believes-its-near-hosts.md) in a site's own scope. That is mended. One way is left, by reading: once the cluster's old vote has ended, any server without the site's time ends the site's too. Closing it changed none of 300 runs, and would expose an operator's word. |
+| b8a36a68 | Its half second is shorter than a poll may be, and then protects nobody. [Servers now need witnesses](bugs/windows/frozen-servers-challenge-without-witnesses.md), whatever the poll. |
+| 02f8d538 | Two hosts with one corrupt file, as from a cloned image, bear each other out, so no word passes it. That costs time, and no order. |
+| ffe3fcf9, eab4309c | Nothing. The first is policy, which the rule still checks. |
+
+It also judged four changes to tests, by reading them.
+
+- **Four more cases marked late:** sound. Each marks only a timeout or a width, and any other error is still wrong.
+- **The longer timeout for pip's case:** sound. It limits a compile, and no promise.
+- **Twenty tries for a planted bug:** sound, with one weakness. A run with the bug that is only late counts as a catch, and there are now more such runs. A late run without the bug is as likely, and fails the check.
+- **Four deleted cases for quirks of 0.3.0:** sound, as that release is refused. The reviewer didn't run the cases that are said to cover the rest.

@@ -118,3 +118,4 @@ So 97% of a commit wait is waiting for what the network leaves unknown, and the 
 
 The machine was about 80% busy: agents took 800 to 890 CPU seconds, servers 310 to 340, the programs that stamp 240 to 280, and the lab 95. All servers together synced their disks ten times a second.
 The slowest waits are 3 to 4 ms longer than the widest span, so they were last because their threads woke late, presumably for want of a core. That tail was longer with the newer build in all three turns, and I have not traced why.
+The diff of the library has nothing new in a wait's path. In two turns with 500 hosts on three busy cores, the agents took 7.6 and 6.3 CPU seconds on 0.6.0, and 9.0 and 6.2 on the newer build, whose tail was the shorter both times. That decides nothing.

@@ -27,6 +27,7 @@ A fifth seed, 901000234, had one server that was still 16 ms wide from a reboot 
 | The same: runs in which it reports a window | 56 | 65 | the same 65 |
 
 In one of the latter, a jump of 2 ms at 100 ppm, no build challenges the host: drift has covered most of its lead when the wait ends. It is 0.5 ms wrong after 2 s, and at one seed the judge had ended its excuse by then.
+A like run, beside a site 2 ms away, fails that way at 7 seeds of 12, on 0.6.0 as now. The manual allows such an error while the servers are too wide to show it.
 
 **Our wrong guess.** We had written that no rule could serve both runs of seed 831000694, and thought of teaching the judge about challenges. That argument looked only at the far site's spans, and not at its counters. The judge is unchanged.
 
