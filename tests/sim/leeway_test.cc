@@ -202,7 +202,8 @@ TEST(NetworkLimit, FollowsTheScopeAndWhatWorksOfTheNetwork) {
 TEST_F(SharedLeeways, OneServerIsEnoughWhereThatIsDeclared) {
   leeway.on_settings({.unmasked_sites = {"a"}});
   begin(kill, {0, 1});
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::site), 0);
+  EXPECT_EQ(extra_ms(kHostOfA), 0);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site), kUnbound) << "the site's scope needs its own quorum";
 }
 
 TEST_F(Leeways, APausedMajorityOrAHostsOwnFaultLeavesNothingAfterThreeSeconds) {
@@ -283,6 +284,7 @@ TEST_F(Leeways, ASiteWithTooFewHostsGetsHalfARoundTripFromOtherSitesAndAWholeFro
 }
 
 TEST_F(SharedLeeways, ANewRegionMayStartHigherInThatScopeAloneAndCalmTimeAddsNothing) {
+  leeway.on_settings({.regions = {{"r", {"a", "b"}}}});
   run(1min);
   suffer({.action = Action::regions}, {}, 0s);
   run(3s);

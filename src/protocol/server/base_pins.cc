@@ -87,6 +87,9 @@ std::vector<ProbeReply> BasePins::permitted(const ScopeReports& reports, const P
     const ScopeSpans& spans = reports.spans_of(n);
     const auto cluster = span_under(permit, spans, kClusterKey);
     if (!cluster || cluster->latest > permit.expiry()) continue;
+    // An anchor that has yet to hear of the birth may have reported before those pins.
+    const auto& known = reports.replies()[n].permit;
+    if (permit.birth && (!known || known->era != permit.era || known->unborn)) continue;
     Limit limit = within(*cluster, permit.offset, permit);
     if (const auto& tether = permit.tether) {
       const auto wider = span_under(permit, spans, tether->wider);

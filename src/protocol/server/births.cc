@@ -59,7 +59,7 @@ std::optional<TetherRequest> first_pins(ScopeKey key, const std::vector<ProbeRep
   Birth birth{.horizon = first->horizon, .hold = first->hold};
   Duration need{};
   for (const Row& row : first->timelines.front().rows) {
-    birth.pins.push_back({row.at, row.pin, row.reserve});
+    birth.pins.push_back({row.anchor, row.at, row.pin, row.reserve});
     need = std::max(need, need_of(row.pin, wider.tethered.at(row.at.oscillator), permit));
   }
   return TetherRequest{.key = key,

@@ -14,25 +14,27 @@ void HeldPermits::offer(const Frame& frame, bool is_new, const Quorum& quorum,
   offered_ = {.position = quorum.position(), .ids = ids};
   for (const Scope scope : {Scope::region, Scope::site})
     offered_->permits[scope] = permit_in(frame, {scope, ids[scope]});
-  for (const auto& [key, tether, birth] : frame.permits->scopes) {
-    if (!birth || ids[key.scope] != key.id) continue;
-    for (const auto& [at, span, reserve] : birth->pins) {
-      offered_->first.pins.push_back({.scope = key.scope,
-                                      .id = key.id,
-                                      .era = frame.era,
-                                      .at = at,
-                                      .span = span,
-                                      .hold = birth->hold,
-                                      .horizon = birth->horizon,
-                                      .reserve = reserve});
-    }
-  }
 }
 
 Pins HeldPermits::take_committed(const Quorum& quorum) {
   if (!offered_ || !quorum.committed(offered_->position)) return {};
   held_ = *std::exchange(offered_, std::nullopt);
-  return std::exchange(held_.first, {});
+  Pins first;
+  for (const Scope scope : kScopes) {
+    const auto& permit = held_.permits[scope];
+    if (!permit || !permit->birth) continue;
+    for (const Birth::FirstPin& pin : permit->birth->pins) {
+      first.pins.push_back({.scope = scope,
+                            .id = held_.ids[scope],
+                            .era = permit->era,
+                            .at = pin.at,
+                            .span = pin.span,
+                            .hold = permit->birth->hold,
+                            .horizon = permit->birth->horizon,
+                            .reserve = pin.reserve});
+    }
+  }
+  return first;
 }
 
 }  // namespace sc

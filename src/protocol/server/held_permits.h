@@ -25,7 +25,6 @@ class HeldPermits {
     quorum::Position position;
     PerScope<ScopeId> ids;
     PerScope<std::optional<Permit>> permits;
-    Pins first;
   };
 
   Epoch offered_in_ = 0;

@@ -132,11 +132,12 @@ struct Tether {
 // The pins with which the cluster's steerer has begun a scope's time.
 struct Birth {
   struct FirstPin {
+    ServerId anchor = 0;
     Instant at;
     Span span;
     Duration reserve{};
 
-    void fields(auto& visit) { visit(at, span, reserve); }
+    void fields(auto& visit) { visit(anchor, at, span, reserve); }
     bool valid() const { return plausible(at.ticks) && plausible(span) && !span.crossed(); }
   };
 

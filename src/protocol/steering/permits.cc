@@ -97,6 +97,7 @@ Permit permit_in(const Frame& frame, ScopeKey key) {
                 .offset = frame.permits->offset,
                 .padding = frame.scope_offset,
                 .tether = listed != nullptr ? listed->tether : std::nullopt,
+                .birth = listed != nullptr ? listed->birth : std::nullopt,
                 .unborn = listed == nullptr && frame.has_every_scope};
 }
 

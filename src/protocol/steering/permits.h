@@ -26,6 +26,7 @@ struct Permit {
   Duration offset{};
   Duration padding{};
   std::optional<Tether> tether;
+  std::optional<Birth> birth;  // for a while after it. It is too large to pass on
   bool unborn = false;  // it permits no pin, but the scope may offer its first to the cluster
 
   // It serves for a report whose span of the cluster's time ends by then.

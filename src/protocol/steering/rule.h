@@ -14,7 +14,7 @@
 namespace sc {
 
 // So many fit the register's payload, beside the permits.
-inline constexpr size_t kMostRows = 270;
+inline constexpr size_t kMostRows = 250;
 
 // All that is known of an era so far.
 struct History {
