@@ -25,7 +25,7 @@ Record = TypeVar("Record")
 # In seconds, at the default settings.
 REFUSE = Q(1, 4)
 LARGEST_OFFSET = REFUSE / 2
-OFFSET_RISE = Q(35, 10**5)
+OFFSET_RISE = Q(15, 10**5)
 PERMIT = LEASE = 10
 LEAST_LEAD = 3 * REFUSE
 READABLE = 2 * REFUSE / (FAST - SLOW)
