@@ -6,7 +6,6 @@
 
 #include "protocol/cluster/witnesses.h"
 #include "protocol/server/base_pins.h"
-#include "protocol/server/framer.h"
 
 namespace sc {
 namespace {
@@ -49,12 +48,11 @@ std::vector<ProbeReply> replies_for(const Roster& own, const std::vector<ProbeRe
 
 std::optional<TetherRequest> first_pins(ScopeKey key, const std::vector<ProbeReply>& replies,
                                         const WiderTimes& wider, const Permit& permit,
-                                        const std::shared_ptr<const Roster>& own, Mail& out) {
+                                        const std::shared_ptr<const Roster>& own,
+                                        const FirstFrame& make) {
   const std::vector<ProbeReply> chosen = replies_for(*own, replies, wider, permit);
   if (chosen.empty()) return std::nullopt;
-  Framer framer;
-  framer.set_roster(own);
-  const auto first = framer.continued({.frame = {.era = permit.era}}, chosen, {}, out, permit.hold);
+  const auto first = make(own, permit, chosen);
   if (!first) return std::nullopt;
   Birth birth{.horizon = first->horizon, .hold = first->hold};
   Duration need{};
@@ -105,7 +103,7 @@ std::set<ScopeKey> unborn_scopes(const Roster& roster, const Frame& frame) {
 }  // namespace
 
 void give_births(const std::vector<ProbeReply>& replies, const Roster& roster, Frame& frame,
-                 Mail& out) {
+                 const FirstFrame& make) {
   // A pin contains every valid time of its scope, once it is committed.
   std::map<ScopeKey, Spans> pinned;
   for (const Row& row : frame.timelines.front().rows) {
@@ -117,7 +115,7 @@ void give_births(const std::vector<ProbeReply>& replies, const Roster& roster, F
     const auto own = std::make_shared<const Roster>(roster.of_scope(key.scope, key.id));
     const auto born =
         first_pins(key, with_detours(replies, *own, roster),
-                   {pinned[kClusterKey], wider, pinned[wider]}, permit_in(frame, key), own, out);
+                   {pinned[kClusterKey], wider, pinned[wider]}, permit_in(frame, key), own, make);
     if (!born) continue;
     take_birth(*born, frame);
     for (const Birth::FirstPin& pin : born->birth->pins) pinned[key][pin.at.oscillator] = pin.span;
@@ -126,7 +124,8 @@ void give_births(const std::vector<ProbeReply>& replies, const Roster& roster, F
 
 std::optional<TetherRequest> birth_of(ScopeKey key, const ScopeReports& reports,
                                       const Permit& permit,
-                                      const std::shared_ptr<const Roster>& roster, Mail& out) {
+                                      const std::shared_ptr<const Roster>& roster,
+                                      const FirstFrame& make) {
   const auto spans_of = [&](ScopeKey scope) {
     Spans spans;
     for (size_t n = 0; n < reports.replies().size(); ++n) {
@@ -137,7 +136,7 @@ std::optional<TetherRequest> birth_of(ScopeKey key, const ScopeReports& reports,
   };
   for (const ScopeKey wider : {region_of(key, roster->settings), kClusterKey}) {
     const WiderTimes times{spans_of(kClusterKey), wider, spans_of(wider)};
-    if (auto born = first_pins(key, reports.replies(), times, permit, roster, out)) return born;
+    if (auto born = first_pins(key, reports.replies(), times, permit, roster, make)) return born;
   }
   return std::nullopt;
 }
