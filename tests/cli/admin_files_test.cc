@@ -20,6 +20,8 @@ TEST(Seen, ThatIsDamagedStopsAWordThatRestsOnItAndIsLeftAsItIs) {
             "delete it"));
   EXPECT_EQ(must(read_file(seen)), "");
   remove(seen);
+  EXPECT_TRUE(
+      ended(cluster.admin({"recover", "--no-host-survived", "--trust-wall-clocks", "--yes"}), 0));
   EXPECT_EQ(cluster.admin({"found"}).err, "");
 }
 
@@ -60,6 +62,8 @@ TEST(Seen, ThatCannotBeWrittenStopsAWordThatRestsOnItButNoRepeatOfFound) {
   EXPECT_TRUE(
       ended(cluster.admin({"recover", "--no-host-survived", "--trust-wall-clocks", "--yes"}), 1,
             "nothing was done"));
+  cluster.kill("s1");
+  cluster.up();
   EXPECT_TRUE(ended(cluster.admin({"found"}), 0));
 }
 

@@ -71,8 +71,9 @@ void lower_feature_level(TestCluster& cluster) {
     disk.configuration.value().settings.feature_level = kDatedErasLevel - 1;
     disk.state.head.membership = quorum::digest_of_configuration(disk.configuration);
     must(replace_file(state, quorum::written(disk), Sync::none));
+    cluster.start(name);
   }
-  cluster.up();
+  cluster.steerer();
 }
 
 OrderWatch::OrderWatch(const TestCluster& cluster) {

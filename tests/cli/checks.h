@@ -23,6 +23,7 @@ void await_sync(const TestCluster& cluster, const std::string& host = "h1");
 void add(TestCluster& cluster, const std::string& name);
 
 // Reboots the cluster on disks that say what those of 0.4.0 would: that it is at feature level 2.
+// Only the servers run then. They have no time, since a cluster that has leaves that level.
 void lower_feature_level(TestCluster& cluster);
 
 // Reads every host in turn until destroyed, and fails the test if a read is refused or two reads

@@ -134,9 +134,8 @@ TEST(Recover, SkipsTheWaitOnlyOnTheWordThatStatusNamesAndKeepsTheDate) {
 TEST(Recover, TrustsNoWallClocksWithADiskThatMissedAnEra) {
   for (const bool old_level : {true, false}) {
     TestCluster cluster({.servers = 1});
-    if (old_level) lower_feature_level(cluster);
+    old_level ? lower_feature_level(cluster) : black_out(cluster, {"s1"});
     const Path state = state_file(Layout(cluster.dir()).data_dir("s1"));
-    black_out(cluster, {"s1"});
     const std::string backup = must(read_file(state));
     ASSERT_TRUE(ended(cluster.admin(kTrusting), 0, "Recovered"));
     cluster.kill("s1");

@@ -16,7 +16,8 @@ namespace {
 
 // With no faults, no coordinates and no favourite, and with a wait for every stamp in each scope.
 Scenario plain(Scenario scenario, uint32_t level) {
-  scenario.duration = 5s;
+  // A scope's first steerer may have to wait out two holds, which the median must not show.
+  scenario.duration = 3s + 8 * scenario.settings.takeover_after;
   scenario.faults.clear();
   scenario.expect = {.recovered = 250ms};
   scenario.load = {.stamps_per_s = 500, .commit_wait = 1, .scopes = true};
