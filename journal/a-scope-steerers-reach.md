@@ -17,12 +17,12 @@ Figures are a site's widest half-width in ms, in the simulator. Rules 1 to 4 wer
 | --- | --- | --- | --- | --- |
 | 1. A scope's questions seek a relay, by the search that heartbeats use. An answer goes back the way that its question came | the steerer loses its route to the other site | 2.6 | 7.6 | 2.6 |
 | 2. Anchors report their links to servers outside the scope, and the evidence chains through those | a region's link is cut | 0.65 | 6.1 | 0.67 |
-| | a site of two is split | 1.2 | 6.8 | under 1.6 |
+| | a site of two is split | | 1.4 to 1.6 after 10 s | 0.63 to 0.66 |
 | 3. A scope goes by the cluster's verdicts on a slow site and on a cut | all links of one of two sites are slow | 0.37 | 2.4 | 0.69 |
 | 4. The steerer names a successor by the cluster's two tests, and relies last on voters that were lately absent | the steering site loses 60% | 0.46 | 2.0 | 0.48 to 0.56 |
 | 5. A candidate waits `longest_round_trip`, and a voter is absent only beyond its own round trip | a far witness | | 2.7 after 7 s | 0.46 to 0.49 |
 | 6. A steerer that has lost its majority keeps nobody from trying, and its site tries last | the steering site is deaf | 0.37 | 0.72 to 0.83 | 0.43 to 0.47 |
-| 7. No voter goes on standby before it has accepted a frame | a takeover after a restart, with rule 4 | | 0.13 at 17 of 32 seeds | 0.08 at 8 of those seeds |
+| 7. No voter goes on standby before it has accepted a frame | a takeover after a restart, with rule 4 | | 0.13 at 17 of 32 seeds | 0.08 to 0.09 at the 8 that I played again |
 
 ## Options that lost
 
@@ -39,11 +39,14 @@ Figures are a site's widest half-width in ms, in the simulator. Rules 1 to 4 wer
 - *A longer wait is all that a far witness needs.* The candidate then won, but its first claim took longer than `takeover_ms`, so it counted the witness absent. Rule 6 let a rival in, and the two took turns every 0.43 s.
 - *Lateness over the region's voters is the cluster's test.* Among three sites, the median is the better of two, and a site counts as late only if all three of its anchors miss a round. The region handed over after 6 to 40 s.
   With the greater of that and the cluster's own figure, it takes 0.4 to 5 s. In a region that is cut off, the cluster's figure is high everywhere, and hides the other.
+- *The median voter stands for a quorum.* Once votes had weights, the slow site of a region of 5 + 4 servers kept the steering, and the other had 3.6 to 3.9 ms after 12 s. By the lateness of a quorum it has 0.6 to 0.7.
 - *The order of the voters is free.* Putting a restarted voter last sent it to standby before it had seen a frame. The next steerer then had a voter that had forgotten in its first majority, and by reading allowed for the longest hold. Rule 7 mends that.
 
 ## What is left
 
-- Where a two-site region's link is cut and the cluster makes one site pay, the region shares the cost: 1.15 ms each, against 0.74 and 1.8.
+With rules 1 to 7 and base pins, and before votes had weights, 3 of the 87 scenarios were worse than with one steerer. One was that region of 5 + 4. The study's three scripts pass on real processes.
+
+- At feature level 4, where a two-site region's link is cut and the cluster makes one site pay, the region shares the cost: 1.15 ms each, against 0.74 and 1.8.
 - A region follows the cluster's verdict on a slow site a little late: the sound site has 0.69 ms for a while, and then 0.46.
-- If the slow site has a quorum of a region's votes by itself, it keeps the steering, and the other site pays.
+- If the steering site goes deaf, the takeover once took 1 s, and the others had 0.57 ms. I didn't trace that.
 - A steerer's messages take one relay, and a chain one outside site.

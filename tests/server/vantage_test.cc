@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "common/base/vectors.h"
-
 namespace sc {
 namespace {
 
@@ -47,11 +45,8 @@ TEST(Vantage, ADelayThatCameWithTheOfficeIsNoReasonToMove) {
 
 TEST(Lateness, IsThatOfTheLastSiteThatAMajorityNeeds) {
   const Roster roster{.members = {{"s1", "a"}, {"s2", "b"}, {"s3", "c"}, {"s4", "d"}}};
-  EXPECT_EQ(lateness_of_majority({{id_of("d"), 3s}}, mapped(roster.members, &Member::site_id)),
-            0ns);
-  EXPECT_EQ(lateness_of_majority({{id_of("c"), 1s}, {id_of("d"), 3s}},
-                                 mapped(roster.members, &Member::site_id)),
-            1s);
+  EXPECT_EQ(lateness_of_majority({{id_of("d"), 3s}}, roster), 0ns);
+  EXPECT_EQ(lateness_of_majority({{id_of("c"), 1s}, {id_of("d"), 3s}}, roster), 1s);
 }
 
 }  // namespace

@@ -19,16 +19,30 @@ constexpr int kFirstRounds = 20;
 
 }  // namespace
 
-Duration lateness_of_majority(const std::map<SiteId, Duration>& sites,
-                              const std::vector<SiteId>& voters) {
-  if (sites.empty() || voters.empty()) return 0ns;
-  auto all = mapped(voters, [&](SiteId voter) {
-    const auto site = sites.find(voter);
+Duration lateness_of_majority(const std::map<SiteId, Duration>& sites, const Roster& roster) {
+  if (sites.empty()) return 0ns;
+  auto all = mapped(roster.members, [&](const Member& member) {
+    const auto site = sites.find(member.site_id());
     return site == sites.end() ? 0ns : site->second;
   });
   const auto middle = all.begin() + std::ssize(all) / 2;
   std::ranges::nth_element(all, middle);
   return *middle;
+}
+
+Duration lateness_of_quorum(const std::map<SiteId, Duration>& sites, const VoterList& voters,
+                            const Topology& topology) {
+  std::map<Duration, std::vector<ServerId>> by_lateness;
+  for (const ServerId voter : voters.all()) {
+    const auto site = sites.find(topology.site_of(voter));
+    by_lateness[site == sites.end() ? 0ns : site->second].push_back(voter);
+  }
+  std::vector<ServerId> in_time;
+  for (const auto& [lateness, more] : by_lateness) {
+    in_time.insert(in_time.end(), more.begin(), more.end());
+    if (voters.is_quorum(in_time)) return lateness;
+  }
+  return 0ns;
 }
 
 // Only the first reply from another site is compared, and with the same round's from home. It was

@@ -9,16 +9,17 @@
 
 #include <map>
 #include <optional>
-#include <vector>
 
-#include "protocol/cluster/roster.h"
+#include "protocol/cluster/topology.h"
+#include "protocol/cluster/voter_list.h"
 
 namespace sc {
 
-// The least lateness that the sites of most voters keep to. `voters` has the site of each, and
-// those that `sites` leaves out are not late.
-Duration lateness_of_majority(const std::map<SiteId, Duration>& sites,
-                              const std::vector<SiteId>& voters);
+// The least lateness that the sites of a majority of the members keep to. Others have none.
+Duration lateness_of_majority(const std::map<SiteId, Duration>& sites, const Roster& roster);
+// The same for a quorum of a region's voters.
+Duration lateness_of_quorum(const std::map<SiteId, Duration>& sites, const VoterList& voters,
+                            const Topology& topology);
 
 class Vantage {
  public:
