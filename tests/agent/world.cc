@@ -249,13 +249,13 @@ void World::answer(const Packet& request, Duration arrived) {
     const ClusterTime center =
         truth(scope) + server.error + (scope == Scope::cluster ? server.cluster_error : 0ns);
     const Duration takeover = server.takeover + (scope == Scope::cluster ? server.cut_off : 0ns);
-    service.times[scope] = {
-        ids[scope],
-        Estimate{ticks, Span{center, center}.padded(server.half_width + takeover),
-                 server.last_frame.value_or(truth())},
-        {.geography = server.half_width, .takeover = takeover},
-        server.own_eras[scope],
-        /*sure=*/true};
+    const Duration geography = server.half_width + (scope == Scope::cluster ? server.far : 0ns);
+    service.times[scope] = {ids[scope],
+                            Estimate{ticks, Span{center, center}.padded(geography + takeover),
+                                     server.last_frame.value_or(truth() - server.frames_late)},
+                            {.geography = geography, .takeover = takeover},
+                            server.own_eras[scope],
+                            /*sure=*/true};
   }
   for (const FakeServer& other : servers) {
     if (other.anchor) service.anchors.push_back(other.member.id());

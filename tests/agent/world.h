@@ -33,6 +33,8 @@ struct FakeServer {
   OwnEras own_eras;
   PerScope<bool> lacks;                   // time in that scope
   Duration cut_off{};                     // adds to the half-width in the cluster's scope
+  Duration far{};                         // does so too, but as geography
+  Duration frames_late{};                 // by so much, though they go on
   std::optional<ClusterTime> last_frame;  // if no more come
   std::optional<UtcOffset> utc;
   Duration error{};          // of its time

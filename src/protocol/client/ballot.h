@@ -128,6 +128,7 @@ class Ballot {
 
   // Begins a remote read. Its votes rest on no clock, and last until the next read begins.
   void begin_read(Scope scope);
+  bool is_remote() const { return reading_.has_value(); }
   // What programs are given for its result.
   Span read(const Agreed& result) const;
 

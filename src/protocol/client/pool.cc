@@ -15,9 +15,8 @@ constexpr Duration kShortestTimeout = 5ms;
 constexpr size_t kMostFavourites = 3;
 constexpr Duration kUsualPoll = Settings{}.host_poll;
 // A server is markedly worse if it adds more than the path's own noise to a half-width: half of the
-// drift over a poll, or under a pace, what a queue may.
+// drift over a poll.
 constexpr Duration kMarked = kUsualPoll / kTimePerDrift / 2;
-constexpr Duration kMarkedIfPaced = 500us;
 // A host probes a server that it has passed over so often. One that runs has hosts of its own to
 // serve, and waits so many periods too. Any other server has its turn in a tour.
 constexpr Duration kBetweenProbes = 6 * kUsualPoll;
@@ -26,10 +25,6 @@ constexpr int kPeriodsPerTour = 32;
 // Among thousands of hosts, a few lost packets make shorter runs all the time.
 constexpr uint8_t kSilencesOfACut = 4;
 constexpr Duration kFailed = 2h;
-
-void count_if_else_reset(uint32_t& count, bool holds) {
-  count = holds ? std::min(count + 1, 1U << 30) : 0;
-}
 
 constexpr auto works = [](const Source& source) {
   return !source.failed() && source.usual_trip > 0ns;
@@ -44,18 +39,48 @@ void note_trip(Source& source, Duration before) {
   usual += usual == 0ns ? trip : (std::min(trip, most) - usual) / (trip < usual ? 2 : 4);
 }
 
+bool is_split(const Ballot& ballot, SiteId site) {
+  auto votes = ballot.votes(site);
+  const auto result = std::ranges::distance(votes) > 1 ? ballot.result(site) : std::nullopt;
+  return result && std::ranges::none_of(votes, [&](const Ballot::Vote& vote) {
+           return ballot.seconded(vote.who, *result);
+         });
+}
+
 }  // namespace
 
 Supply supply_of(const HostReply& reply, Scope scope, ScopeId id) {
   if (!reply.gives(scope) || reply.times[scope].id != id) return Supply::none;
-  return reply.steered(reply.own_scopes ? scope : Scope::cluster) ? Supply::steered
-                                                                  : Supply::frameless;
+  // Between continents frames often come a little late. Paced hosts ask too seldom to see that
+  // they go on, and must not all leave for that.
+  const Duration grace = std::min<Duration>(reply.pace_us * 1us, kMissedFrames);
+  return reply.steered(reply.own_scopes ? scope : Scope::cluster, grace) ? Supply::steered
+                                                                         : Supply::frameless;
 }
 
 // The half-width to expect of one that works.
-Duration Pool::cost(const Source& source) const {
-  return source.own_width + source.usual_trip / 2 -
+Duration Pool::expected(const Source& source, Scope scope) const {
+  return source.own[scope].whole + source.usual_trip / 2 -
          possible_floor(trusted_floor_, source.usual_trip);
+}
+
+// What servers are ranked by. A wider scope than the yardstick counts only beyond its own noise.
+Duration Pool::cost(const Source& source) const {
+  const Duration widest = expected(source, source.lead);
+  if (ranked_by_ <= source.lead) return widest;
+  return std::max(expected(source, ranked_by_), widest - geography_ - geography_ / 8);
+}
+
+// A host sees to its widest scope, while it has requests to spare or that can keep the promised
+// half-width. But between continents that scope's pins vary by more than a hop. A crowd would chase
+// them, and only its narrowest scope shows which servers and which of its hosts are behind.
+Scope Pool::yardstick(Duration pace) const {
+  Scope scope = lead();
+  if (pace == 0ns || geography_ <= kPromisedHalfWidth * 3 / 4) return scope;
+  for (const Scope narrower : {Scope::region, Scope::site}) {
+    if (supply(narrower) != Supply::none) scope = narrower;
+  }
+  return scope;
 }
 
 // One busy server is left, not obeyed.
@@ -94,6 +119,7 @@ Duration Pool::poor_above() const {
 }
 
 void Pool::rank() {
+  ranked_by_ = yardstick(pace());
   const Duration limit = poor_above();
   const auto regard = [&](const Source& source) {
     if (source.failed()) return Regard::failed;
@@ -115,7 +141,28 @@ void Pool::rank() {
     --favourites_;
 }
 
-std::vector<ServerId> Pool::adopt(const HostReply& reply, const Directory& directory) {
+void Pool::note_edition(const HostReply& reply, bool own) {
+  outdated_ |= edition_.precedes_roster_of(reply) ||
+               (own && reply.roster_version == edition_.roster_version &&
+                reply.anchors != edition_.anchors && reply.anchors != 0);
+}
+
+// A stray's version may be the higher, but it lacks a saved change. While the servers listed are
+// failing, any that gives time will do: one that gives none may be removed, with an old roster.
+// Once they are silent, so will one that needs the host's time and lacks no change, since its
+// roster can differ only in addresses.
+Ballot::Staying Pool::update(const HostReply& reply, bool desperate) {
+  outdated_ = false;
+  const bool needs_time = reply.offer == Offer::no_time && reply.wants_handback &&
+                          reply.changes.held >= edition_.changes;
+  if (edition_.precedes_roster_of(reply) || reply.roster_version == edition_.roster_version ||
+      (failing() && reply.offer == Offer::time) || (desperate && needs_time))
+    return adopt(reply);
+  return std::nullopt;
+}
+
+std::vector<ServerId> Pool::adopt(const HostReply& reply) {
+  const Directory& directory = reply.directory.value();
   if (directory.site != edition_.site) *this = Pool{};
   const bool same_roster = reply.roster_version == edition_.roster_version;
   std::erase_if(sources_, [&](Source& source) {
@@ -163,8 +210,7 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   for (const Scope scope : kScopes)
     source.supply[scope] =
         gave_time ? supply_of(reply, scope, ballot.scopes()[scope]) : Supply::none;
-  const bool steered = source.supply.cluster() == Supply::steered;
-  source.needs_hosts = !steered || reply.wants_handback;
+  source.needs_hosts = source.supply.cluster() != Supply::steered || reply.wants_handback;
   source.misses = gave_time ? 0 : std::min(source.misses + 1, 99);
   if (!gave_time || rebooted) source.samples.reset();
   const bool favourite = &source < sources_.data() + kMostFavourites;
@@ -176,24 +222,30 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   note_trip(source, before);
   trusted_floor_ = ballot.trust().floor(floor());
   source.lead = reply.lead();
-  source.scopes = std::ranges::count_if(
-      kScopes, [&](Scope scope) { return reply.own_scopes && reply.readable(scope); });
+  source.scopes =
+      std::ranges::count_if(kScopes, [&](Scope scope) { return reply.readable(scope); });
   source.half_width = reply.half_width(round_trip, trusted_floor_, source.lead);
   basis_ = reply.times.cluster().answer.basis;
-  const WidthParts parts = reply.times[source.lead].parts.unpacked();
-  // A takeover widens all servers alike, and must not make those that weren't asked look better.
-  passing_ = steered ? parts.frame_age + parts.takeover : 0ns;
-  source.own_width = std::max(parts.total() - passing_, 0ns);
-  source.pin_width = source.own_width - parts.hop - parts.poll_age;
+  Scope given = source.lead;
+  for (const Scope scope : kScopes) {
+    if (scope > given && source.supply[scope] != Supply::none) given = scope;
+    const WidthParts parts = reply.times[given].parts.unpacked();
+    // A takeover widens all servers alike, and must not make those that weren't asked look better.
+    passing_[scope] =
+        source.supply[given] == Supply::steered ? parts.frame_age + parts.takeover : 0ns;
+    const Duration whole = std::max(parts.total() - passing_[scope], 0ns);
+    source.own[scope] = {whole, whole - parts.hop - parts.poll_age};
+  }
   if (favourite || path_.last() == 0ns) path_.add(source.round_trip);
   // A server that has its time from another site counts all of its width as geography.
   const bool first = good(ballot) == (source.good(ballot) ? 1 : 0);
-  geography_ = first ? parts.geography : std::min(geography_, parts.geography);
+  const Duration geography = reply.times[source.lead].parts.unpacked().geography;
+  geography_ = first ? geography : std::min(geography_, geography);
   return rebooted;
 }
 
 void Pool::hear_late() {
-  if (mute_rounds_ > 0) time_reply(timeout());
+  if (silent()) time_reply(timeout());
 }
 
 size_t Pool::awaited() const {
@@ -260,7 +312,7 @@ bool Pool::has_untried_betters(const Ballot& ballot) const {
 }
 
 Source* Pool::to_probe(LocalTime now, Duration period, bool all) {
-  if (empty() || mute_rounds_ > 0) return nullptr;  // mute rounds go through all of them in turn
+  if (empty() || silent()) return nullptr;  // mute rounds go through all of them in turn
   probed_ = std::min(probed_, now);
   const Duration since = now - probed_;
   const uint8_t last = std::ranges::max(favourites() | std::views::transform(&Source::place));
@@ -286,15 +338,15 @@ Source* Pool::to_probe(LocalTime now, Duration period, bool all) {
 bool Pool::close_round(Duration own, Duration limit, LocalTime now, const Ballot& ballot) {
   if (std::ranges::none_of(sources_, &Source::asked)) return false;
   const auto is_good = [&](const Source& source) { return source.good(ballot); };
-  const bool answered = std::ranges::any_of(sources_, is_good);
-  bool missed = false;
-  bool mute = true;
+  Round round{.dry = std::ranges::none_of(sources_, is_good),
+              .starting = own == 0ns && !ballot.is_remote()};
   distance_ = path_.least();
-  const size_t asked = std::ranges::count_if(sources_, &Source::asked);
+  split_ = is_split(ballot, edition_.site);
   for (Source& source : sources_) {
     const bool voted = source.asked && source.voted(ballot);
-    missed |= source.asked && !voted;
-    mute &= !source.asked || (source.pending && !voted);
+    round.asked += source.asked ? 1 : 0;
+    round.missed |= source.asked && !voted;
+    round.mute &= !source.voted(ballot) && (!source.asked || source.pending);
     if (source.pending) {
       source.verdict = Verdict::silent;
       source.needs_hosts = false;
@@ -303,34 +355,41 @@ bool Pool::close_round(Duration own, Duration limit, LocalTime now, const Ballot
       source.misses = std::min(source.misses + 1, 99);
     source.asked = source.visited = source.pending = source.shifted = false;
   }
-  count_if_else_reset(mute_rounds_, mute);
   rank();
   for (Source& source : sources_ | std::views::drop(kMostFavourites + 1)) source.samples.reset();
-  const Duration width = half_width();
-  count_if_else_reset(dry_rounds_, !answered || width >= kFailed);
+  round.dry |= half_width() >= kFailed;
   // Where all are in trouble, all are asked in turn anyway.
-  for (Source& source : sources_) source.needs_hosts &= dry_rounds_ == 0;
+  for (Source& source : sources_) source.needs_hosts &= !round.dry;
+  judge(round, own, limit, now);
+  return true;
+}
+
+void Pool::judge(const Round& round, Duration own, Duration limit, LocalTime now) {
   // Another site may cost three times the geography: its own, and half of the round trip to it.
   // The search must begin short of the limit, since a span also drifts between rounds.
   const Duration wide =
       std::max(std::clamp(3 * geography_, limit / 2, limit * 3 / 4), geography_ + geography_ / 4);
   // Queues that servers are draining are no reason to load another site.
-  const bool poor = dry_rounds_ > 0 || (width > wide && pace() == 0ns) || !steered();
+  const bool paced = pace() > 0ns;
+  Health health = half_width() > wide && !paced ? Health::wide : Health::sound;
+  if (!steered()) health = Health::frameless;
+  if (round.dry) health = round.mute ? Health::silent : Health::timeless;
   // With long rounds and a fast drift, the host's own span may run out before the count does.
-  const bool urgent = (poor || missed) && own > wide && pace() == 0ns;
-  // A host that asks often must outwait a takeover like any other.
-  if (poor && !urgent && dry_rounds_ == 0 && std::chrono::abs(now - counted_) < kUsualPoll * 3 / 4)
-    return true;
+  const bool urgent = (health != Health::sound || round.missed) && own > wide && !paced;
+  // A host that asks often must outwait a takeover like any other. One that has just started must
+  // outwait the queues of those that started with it.
+  const bool outwaits = round.dry ? round.starting && timeless() : !urgent && !timeless();
+  if (health != Health::sound && outwaits && std::chrono::abs(now - counted_) < kUsualPoll * 3 / 4)
+    return;
   counted_ = now;
-  count_if_else_reset(poor_rounds_, poor || urgent);
-  const bool gone = mute && own > 0ns && pace() > 0ns && !congested() &&
-                    asked >= std::min(sources_.size(), kSilencesOfALostSite);
-  if (urgent || gone) poor_rounds_ = std::max(poor_rounds_, kPoorRoundsToFail);
-  return true;
+  health_.add(urgent ? std::max(health, Health::wide) : health);
+  const bool gone = silent() && own > 0ns && pace() > 0ns && !congested() &&
+                    round.asked >= std::min(sources_.size(), kSilencesOfALostSite);
+  if (urgent || gone) health_.fail();
 }
 
 void Pool::lose_patience() {
-  if (!steered()) poor_rounds_ = std::max(poor_rounds_, kPoorRoundsToFail);
+  if (!steered()) health_.fail();
 }
 
 // Visits the best that have given time, as many as a span needs, or fewer. Returns how many.
@@ -350,23 +409,25 @@ Supply Pool::supply(Scope scope) const {
   return visit_best(lower) == needed() ? worst : Supply::none;
 }
 
-Duration Pool::half_width() const {
+Duration Pool::half_width(Scope scope) const {
   Duration worst = -kFailed;
-  const auto raise = [&](const Source& source) { worst = std::max(worst, cost(source)); };
+  const auto raise = [&](const Source& source) {
+    worst = std::max(worst, expected(source, scope));
+  };
   return visit_best(raise) == needed() ? worst : kFailed;
 }
 
-Duration Pool::pin_width() const {
+Duration Pool::pin_width(Scope scope) const {
   Duration least = kLargestDuration / 2;
-  visit_best([&](const Source& source) { least = std::min(least, source.pin_width); });
-  return least + passing_;
+  visit_best([&](const Source& source) { least = std::min(least, source.own[scope].pins); });
+  return least + passing_[scope];
 }
 
 Duration Pool::pace() const {
   Duration sum{};
   int count = 0;
   // Silence may be the worst of queues, so it ends no pace.
-  for (const Source& source : mute_rounds_ > 0 ? sources() : favourites()) {
+  for (const Source& source : silent() ? sources() : favourites()) {
     if (source.pace_us == 0 || alone_is_busy(source)) continue;
     sum += source.pace_us * 1us;
     ++count;

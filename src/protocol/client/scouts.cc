@@ -34,7 +34,10 @@ void Scouts::turn_round(std::span<const Address> contacts) {
         std::ranges::count(contacts, best->address) == 0)
       contacts_.push_back(*best);
   }
-  for (Contact& contact : contacts_) contact.rested = std::min(contact.rested + 1, UINT8_MAX);
+  for (Contact& contact : contacts_) {
+    contact.rested = std::min(contact.rested + 1, UINT8_MAX);
+    had_offer_ |= contact.offer < kLargestDuration;
+  }
 }
 
 void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
@@ -59,19 +62,17 @@ void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
   }
 }
 
-void Scouts::search(size_t most, LocalTime now, Random& random, std::vector<Inquiry>& out) {
-  ask(most, [](const Contact&) { return true; }, now, random, out);
-}
-
-void Scouts::review(std::span<const Source> in_use, Duration width, size_t most, LocalTime now,
-                    Random& random, std::vector<Inquiry>& out) {
+void Scouts::search(const Search& search, Duration to_beat, std::span<const Source> in_use,
+                    LocalTime now, Random& random, std::vector<Inquiry>& out) {
   const auto due = [&](const Contact& contact) {
     if (is_among(contact, in_use)) return false;
-    if (clearly_narrower(contact.offer, width)) return contact.rested >= kIfBetter;
     const bool down = contact.state != Contact::State::answered;
-    return contact.rested >= std::min<int>(contact.patience, down ? kIfDown : kIfWorse);
+    const int rest = clearly_narrower(contact.offer, to_beat)
+                         ? kIfBetter
+                         : std::min<int>(contact.patience, down ? kIfDown : kIfWorse);
+    return contact.rested >= std::min(rest, search.longest_rest);
   };
-  ask(most, due, now, random, out);
+  ask(search.most, due, now, random, out);
 }
 
 // The first contact is in the region if any is, though it may have had no time there when asked.

@@ -26,7 +26,7 @@ struct Contact {
   Duration first_width{};             // that its own last answer gave
   ServerId first = 0;                 // who gave that, while a second is awaited
   uint8_t rested = UINT8_MAX;         // rounds since it was asked
-  uint8_t patience = 0;               // rounds until it is asked again, while a site is in use
+  uint8_t patience = 0;               // rounds until it is asked again; it grows with each request
   bool may_be_in_region = true;       // unless its last time lacked the host's region
   bool repeated = false;              // its request, so the answer may look slower than it was
   enum class State : uint8_t { unanswered, timeless, answered } state = State::unanswered;
@@ -35,15 +35,19 @@ struct Contact {
   bool answered_plainly() const { return state == State::answered && !repeated; }
 };
 
+// Which contacts a round asks.
+struct Search {
+  size_t most = 0;
+  int longest_rest = 0;  // of a contact, in rounds
+};
+
 class Scouts {
  public:
   // Before each round in which the host needs another site. Keeps what it knows of those that stay.
   void turn_round(std::span<const Address> contacts);
-  // The `most` that have rested longest.
-  void search(size_t most, LocalTime now, Random& random, std::vector<Inquiry>& out);
-  // While the servers `in_use` give `width`: at `most` those whose turn has come. One that has
-  // offered better has it soon, and the others ever more rarely.
-  void review(std::span<const Source> in_use, Duration width, size_t most, LocalTime now,
+  // Those whose turn has come, other than the servers `in_use`. One that has offered better has it
+  // soon, and others ever more rarely.
+  void search(const Search& search, Duration to_beat, std::span<const Source> in_use, LocalTime now,
               Random& random, std::vector<Inquiry>& out);
   // One that may be in the host's region, and is not among the servers `in_use`.
   void seek_region(std::span<const Source> in_use, LocalTime now, Random& random,
@@ -55,6 +59,8 @@ class Scouts {
   bool awaits_offers(std::span<const Source> in_use) const;
   // Whether a request is unanswered.
   bool awaits_replies() const;
+  // Whether some site had made an offer before this round.
+  bool had_offer() const { return had_offer_; }
 
   Contact* find(uint64_t nonce);
 
@@ -62,6 +68,7 @@ class Scouts {
   void ask(size_t most, const auto& due, LocalTime now, Random& random, std::vector<Inquiry>& out);
 
   std::vector<Contact> contacts_;
+  bool had_offer_ = false;
 };
 
 }  // namespace sc

@@ -28,6 +28,12 @@ enum class Supply : uint8_t {
   steered,
 };
 
+// The half-width of a server's own span, less what the age of its pins adds.
+struct OwnWidth {
+  Duration whole{};
+  Duration pins{};  // the part that is the pins'
+};
+
 // What a host has noted of one server. Its state is its `verdict`. Ballot reads none of this.
 struct Source {
   ListedServer server;
@@ -37,8 +43,7 @@ struct Source {
   Instant replied;        // and its departure, on the server's oscillator
   Duration round_trip{};  // of that exchange, without the server's queue
   // Of the last exchange that gave time.
-  Duration own_width{};                // the half-width of the server's own span
-  Duration pin_width{};                // the part of that which is the pins'
+  PerScope<OwnWidth> own;              // for a scope that it didn't give, as in the next wider
   Duration half_width{};               // of the span that it gave the host
   Duration usual_trip{};               // a mean of the last few round trips; 0 until there is one
   std::optional<LocalTime> carded;     // when it was last sent the host's card
@@ -54,7 +59,7 @@ struct Source {
   bool needs_hosts = false;     // it gets no frames or lacks a change, and hosts may know better
   bool unlisted = false;        // its last reply called for its directory
   bool stray = false;           // as in its last receipt
-  Scope lead = Scope::cluster;  // the scope that its widths are of
+  Scope lead = Scope::cluster;  // as in its last reply that gave time
   uint8_t scopes = 0;           // in how many it was readable, where each has its own steerer
 
   // In this round only.

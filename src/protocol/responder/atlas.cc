@@ -85,11 +85,13 @@ uint32_t Atlas::anchors_digest(SiteId site) const {
   return roster_ == held_ ? digest : ~digest;
 }
 
-// Rendezvous hashing: the servers that score lowest for this draw. Anchors score below all others.
-std::span<const Atlas::Drawn> Atlas::drawn(const Site& site, uint64_t draw, size_t most) {
+// Rendezvous hashing: the servers that score lowest for this draw.
+std::span<const Atlas::Drawn> Atlas::drawn(const Site& site, uint64_t draw, size_t most,
+                                           bool anchors_first) {
   drawn_.clear();
   for (const Entry& entry : site.servers)
-    drawn_.push_back({__uint128_t{!entry.anchor} << 64U | Random{draw ^ entry.id}(), &entry});
+    drawn_.push_back(
+        {__uint128_t{anchors_first && !entry.anchor} << 64U | Random{draw ^ entry.id}(), &entry});
   const auto first = std::span(drawn_).first(std::min(most, drawn_.size()));
   for (auto place = drawn_.begin(); place != drawn_.begin() + std::ssize(first); ++place)
     std::iter_swap(place, std::ranges::min_element(place, drawn_.end(), {}, &Drawn::score));
@@ -115,7 +117,7 @@ void Atlas::list_servers(const Site& site, SiteId hosts_site, uint64_t draw, Dir
         {entry->id, entry->member->address_from(hosts_site), entry->anchor});
 }
 
-Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
+Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw, bool crowd) {
   sort_sites_by_floor(hosts_site);
   Directory directory{
       .site = listed, .anchors = anchors_digest(listed), .host_poll = roster_->settings.host_poll};
@@ -152,10 +154,10 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
   auto& contacts = directory.contacts;
   contacts.reserve(kListedContacts);
   for (const Site* site : others | std::views::take(kListedContacts))
-    contacts.push_back(drawn(*site, draw, 1)[0].entry->member->wan_address);
+    contacts.push_back(drawn(*site, draw, 1, !crowd)[0].entry->member->wan_address);
   for (const Site& site : sites_) {
     if (contacts.size() < kListedContacts && site.id != hosts_site && site.servers.size() > 1)
-      contacts.push_back(drawn(site, draw, 2)[1].entry->member->wan_address);
+      contacts.push_back(drawn(site, draw, 2, !crowd)[1].entry->member->wan_address);
   }
   // While no site gives time, a host must still know where to ask. Its seeds may be gone for good.
   if (sites_.empty()) {

@@ -28,7 +28,8 @@ class Atlas {
 
   // Some servers of `listed`, anchors first, for a host in `hosts_site`. Each `draw` gives its own
   // even choice, which changes as little as it can when members come and go.
-  Directory directory(SiteId listed, SiteId hosts_site, uint64_t draw);
+  // A `crowd` gets its contacts from all servers, or it would swamp each site's few anchors.
+  Directory directory(SiteId listed, SiteId hosts_site, uint64_t draw, bool crowd = false);
   // On the seeds of a host in `hosts_site`. `unheard` is as in Service.
   SeedReport report_on(std::span<const SeedHash> seeds, SiteId hosts_site,
                        const std::optional<std::vector<ServerId>>& unheard) const;
@@ -56,7 +57,8 @@ class Atlas {
   };
 
   // Good until the next call.
-  std::span<const Drawn> drawn(const Site& site, uint64_t draw, size_t most);
+  std::span<const Drawn> drawn(const Site& site, uint64_t draw, size_t most,
+                               bool anchors_first = true);
   void list_servers(const Site& site, SiteId hosts_site, uint64_t draw, Directory& directory);
   static uint32_t digest_of(const Site& site, bool only_anchors);
   ScopeServers servers_of_scopes(SiteId home, ScopeId region) const;

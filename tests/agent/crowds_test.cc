@@ -1,0 +1,108 @@
+// Hosts that are so many that their servers pace them: where they go, and what that costs.
+
+#include "site.h"
+
+namespace sc::test {
+namespace {
+
+constexpr size_t kHosts = 200;
+
+// Sites a, b and c make a region, in which b is nearer to a than c is. Site d is on another
+// continent, so the cluster's scope is wide. Each has four servers, and a has all the hosts.
+struct Crowd : World {
+  Crowd() {
+    for (const char* site : {"a", "b", "c", "d"}) add_servers(site, 4);
+    change_settings([](Settings& settings) { settings.regions = {{"r", {"a", "b", "c"}}}; });
+    wan[{"a", "b"}] = 500us;
+    wan[{"a", "c"}] = 2ms;
+    wan[{"a", "d"}] = 40ms;
+    for (FakeServer& server : servers) server.far = 40ms;
+    for (FakeServer& server : site('a')) server.cost = 5ms;
+    add_hosts("a", kHosts);
+    run(15s);
+    count_afresh();
+  }
+  std::ranges::subrange<std::deque<FakeServer>::iterator> site(char name) {
+    const auto first = servers.begin() + ptrdiff_t{4} * (name - 'a');
+    return {first, first + 4};
+  }
+  void count_afresh() {
+    for (FakeServer& server : servers) server.requests = 0;
+  }
+  uint64_t requests_to(char name) {
+    uint64_t sum = 0;
+    for (const FakeServer& server : site(name)) sum += server.requests;
+    return sum;
+  }
+  size_t guests() const {
+    return std::ranges::count_if(
+        hosts, [](const FakeHost& host) { return host.agent.report().other_site != 0; });
+  }
+};
+
+TEST(Crowds, JudgeTheirServersByTheNarrowestScope) {
+  Crowd world;
+  world.servers[0].far = 43ms;
+  world.run(10s);
+  world.count_afresh();
+  world.run(5s);
+  for (const FakeServer& server : world.site('a'))
+    EXPECT_GT(server.requests, world.requests_to('a') / 6);
+}
+
+TEST(Crowds, StillPassOverAServerThatIsFarWiderInTheClustersScope) {
+  Crowd world;
+  world.servers[0].far = 80ms;
+  world.run(10s);
+  world.count_afresh();
+  world.run(5s);
+  EXPECT_LT(world.servers[0].requests, world.requests_to('a') / 20);
+}
+
+TEST(Crowds, StayAtHomeWhileFramesComeALittleLate) {
+  Crowd world;
+  for (FakeServer& server : world.site('a')) server.frames_late = 200ms;
+  world.run(10s);
+  EXPECT_EQ(world.guests(), 0);
+  EXPECT_EQ(world.requests_to('b') + world.requests_to('c') + world.requests_to('d'), 0);
+}
+
+TEST(Crowds, LeaveOnceFramesHaveStopped) {
+  Crowd world;
+  for (FakeServer& server : world.site('a')) server.last_frame = world.truth();
+  world.run(10s);
+  EXPECT_EQ(world.guests(), kHosts);
+}
+
+TEST(Crowds, ThatFindNoFramesSearchInTurnsAndAmongAllServers) {
+  Crowd world;
+  for (size_t n = 4; n < world.servers.size(); n += 4) world.servers[n].anchor = true;
+  world.change_settings([](Settings&) {});
+  world.run(3s);
+  for (FakeServer& server : world.servers) server.last_frame = world.truth();
+  for (int second = 0; second < 8; ++second) {
+    const uint64_t before = world.requests_to('a');
+    const uint64_t all = world.run(1s).requests;
+    const uint64_t at_home = world.requests_to('a') - before;
+    EXPECT_LT(all, at_home * 3 / 2) << second;
+  }
+  EXPECT_LT(world.guests(), kHosts / 100);
+  EXPECT_LT(world.servers[4].requests, world.requests_to('b') * 2 / 5);
+}
+
+TEST(Crowds, ThatLoseTheirSiteGoToTheNearestOfTheirRegionAndStay) {
+  Crowd world;
+  for (FakeServer& server : world.site('a')) server.up = false;
+  world.run(4s);
+  EXPECT_EQ(world.guests(), kHosts);
+  EXPECT_LT(world.requests_to('d'), kHosts);
+  world.run(12s);
+  world.count_afresh();
+  world.run(10s);
+  EXPECT_LT(world.requests_to('c') + world.requests_to('d'), world.requests_to('b') / 10);
+  for (const FakeHost& host : world.hosts)
+    ASSERT_LT(world.span(host, Scope::region).value().half_width(), 1ms);
+}
+
+}  // namespace
+}  // namespace sc::test
