@@ -76,6 +76,19 @@ INSTANTIATE_TEST_SUITE_P(OutwardAndInward, Cut,
                          testing::Values(std::pair{true, true}, std::pair{true, false},
                                          std::pair{false, true}));
 
+TEST(Relay, IsSoughtWithFewTriesWhenManyFallSilent) {
+  Story world({.members = 96, .sites = 12});
+  world.proposing = false;
+  size_t sent = 0;
+  world.passes = [&](const Packet& packet) {
+    sent += packet.from == 0 ? 1 : 0;
+    return packet.to < 56;
+  };
+  world.run(1s);
+  EXPECT_LT(sent, 16 * (96 + 40 * 5 / 2));  // in 16 heartbeats, with the trials of other ports
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
 TEST(Relay, LetsTheMiddleOfAChainBeElected) {
   Story world({.members = 7});
   world.passes = [](const Packet& packet) {

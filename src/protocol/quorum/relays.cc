@@ -6,6 +6,11 @@
 #include <utility>
 
 namespace sc::quorum {
+namespace {
+
+constexpr size_t kMostEagerTries = 4 * kFanOut;
+
+}  // namespace
 
 RelaySearch::RelaySearch(Context& context, const std::function<bool(ServerId)>& in_reach)
     : context_(&context) {
@@ -21,11 +26,12 @@ RelaySearch::RelaySearch(Context& context, const std::function<bool(ServerId)>& 
 }
 
 // A cut usually lies between two sites, so the first tries go through one server of each. A server
-// that stays silent is more likely dead, and gets one try per message.
+// that stays silent is more likely dead, and gets one try per message. So do all but the first few
+// when many fall silent at once, since the cause may be the sender's own full queue.
 void RelaySearch::send(ServerId to, const Packed& message, Duration silence) {
-  const size_t tries = silence > context_->timing().longest_round_trip() ? 1 : kFanOut;
-  for (size_t n = 0; n < std::min(tries, relays_.size()); ++n)
-    context_->transport.send(to, message, relays_[n]);
+  const bool once = silence > context_->timing().longest_round_trip() || sent_ >= kMostEagerTries;
+  for (size_t left = std::min(once ? 1 : kFanOut, relays_.size()); left > 0; --left)
+    context_->transport.send(to, message, relays_[sent_++ % relays_.size()]);
 }
 
 void Questions::ask(ServerId to, const Packed& message) {

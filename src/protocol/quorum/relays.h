@@ -25,6 +25,7 @@ class RelaySearch {
  private:
   Context* context_;
   std::vector<ServerId> relays_;  // one of each site
+  size_t sent_ = 0;
 };
 
 // The questions of the layer above, which it repeats until they are answered.
