@@ -18,6 +18,7 @@ struct MostAnchors final : Mandate {
   bool responsive(ServerId server, Duration /*within*/, LocalTime /*now*/) const override {
     return server != dead;
   }
+  Scope scope() const override { return Scope::cluster; }
   ServerId cluster_steerer() const override { return id_of("0"); }
   bool committed() const override { return true; }
   bool settled() const override { return true; }

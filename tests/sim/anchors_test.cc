@@ -63,7 +63,6 @@ TEST(Anchors, StayFewOnAQuickLan) {
 // The second site is so far away that a pin of the cluster's is 50 ms wide.
 TEST(Anchors, AreAddedOnceToABusySitesOwnScopeAndNotToTheClusters) {
   const auto scenario = parse_scenario(R"(duration_s = 3
-    settings = {feature_level = 4}
     site = [{name = "busy", servers = 7, hosts = 2, lan_delay_ms = 0.2},
             {name = "far", servers = 3, hosts = 2}]
     link = [{between = ["busy", "far"], delay_ms = 100}]
@@ -76,7 +75,7 @@ TEST(Anchors, AreAddedOnceToABusySitesOwnScopeAndNotToTheClusters) {
   simulate(*scenario, {.trace = &trace});
   int appointed = 0;
   for (std::string line; std::getline(trace, line);)
-    appointed += !line.starts_with('w') && line.find("now an anchor") != std::string::npos ? 1 : 0;
+    appointed += !line.starts_with('w') && line.find(" anchor of ") != std::string::npos ? 1 : 0;
   EXPECT_EQ(appointed, 3);  // all but the cluster's steerer
 }
 

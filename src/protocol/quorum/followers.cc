@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "common/base/vectors.h"
 #include "protocol/cluster/witnesses.h"
 #include "protocol/quorum/relays.h"
 
@@ -142,7 +143,11 @@ std::vector<ServerId> Followers::successors() const {
   std::vector<size_t> sites_taken{membership.seat_of(context_->self).value()};
   std::vector<ServerId> successors;
   std::vector<ServerId> reserves;
-  for (const size_t seat : membership.succession()) {
+  std::vector<size_t> order = membership.succession();
+  std::ranges::stable_partition(order, [&](size_t seat) {
+    return !has(context_->crowded_sites, membership.seats()[seat].member.site_id());
+  });
+  for (const size_t seat : order) {
     if (successors.size() == kMostSuccessors) break;
     const ServerId server = membership.id(seat);
     const bool site_taken = has_site(sites_taken, seat);

@@ -44,6 +44,7 @@ class ClusterSteerer final : private Mandate {
   bool responsive(ServerId server, Duration within, LocalTime now) const override {
     return quorum_->responsive(server, within, now);
   }
+  Scope scope() const override { return Scope::cluster; }
   ServerId cluster_steerer() const override { return quorum_->steerer(); }
   bool committed() const override { return !quorum_->payload_incomplete() && quorum_->settled(); }
   bool settled() const override { return quorum_->settled(); }

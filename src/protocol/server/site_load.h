@@ -6,10 +6,12 @@
 // In a wider scope, a server without a pin is only wider by a local hop. More anchors there would
 // make the steerer's traffic grow with the load, so it adds few, and only where that hop matters.
 
+#include <map>
 #include <optional>
 #include <span>
+#include <vector>
 
-#include "common/time/units.h"
+#include "protocol/cluster/roster.h"
 
 namespace sc {
 
@@ -29,14 +31,19 @@ class SiteLoad {
   // By those of the site's anchors that answer. True if that changed `anchors()`.
   bool follow(std::span<const AnchorLoad> anchors, LocalTime now);
   size_t anchors() const { return anchors_; }
+  Duration pace() const { return pace_; }  // their mean
 
  private:
   size_t needed(std::span<const AnchorLoad> anchors) const;
 
   size_t anchors_;
   LocalTime needed_at_;  // when the load last called for so many
+  Duration pace_{};
   size_t most_ = 0;
   bool narrowest_scope_ = true;
 };
+
+// Those that pace their hosts more than half of the sites do. A steerer's packets cost most there.
+std::vector<SiteId> crowded_among(const std::map<SiteId, SiteLoad>& sites);
 
 }  // namespace sc
