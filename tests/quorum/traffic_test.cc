@@ -1,5 +1,7 @@
 // Relaying around cut links, and how much is sent.
 
+#include <set>
+
 #include "story.h"
 
 namespace sc::test {
@@ -216,6 +218,17 @@ TEST_F(FarSite, IsNotSentAPayloadAgainWhileItsAnswerIsOnTheWay) {
   world_.run(500ms);
   EXPECT_EQ(payload_of(world_.quorum(39)), payload_of(world_.quorum(world_.leader())));
   EXPECT_LE(heartbeats, 12);  // a payload alone would take more
+}
+
+TEST_F(FarSite, GetsPayloadsFromTheSteererIfNoFollowerReachesIt) {
+  world_.passes = [](const Packet& packet) { return packet.to != 39 || packet.from == 0; };
+  world_.run(1s);
+  std::set<uint64_t> held;
+  for (int look = 0; look < 100; ++look) {
+    held.insert(payload_of(world_.quorum(39)));
+    world_.run(20ms);
+  }
+  EXPECT_GE(held.size(), 15);  // of 40. Its own turns to pass one on would bring a fifth
 }
 
 TEST(Spread, PayloadsReachFollowersThatCannotReachEachOther) {

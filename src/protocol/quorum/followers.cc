@@ -19,6 +19,7 @@ constexpr size_t kMostDatagrams = 256;
 constexpr size_t kFewFollowers = 16;
 // Beyond that it sends so many copies, which reach the largest roster in two hops.
 constexpr size_t kCopies = kMostServers / kMostOnward;
+constexpr size_t kRecentPayloads = 32;
 
 uint64_t sequence_in(Epoch epoch, const Position& position) {
   return position.epoch == epoch ? position.sequence : 0;
@@ -31,6 +32,11 @@ Followers::Followers(Context& context, Epoch epoch)
       epoch_(epoch),
       unheard_{.heard = context.now, .heard_directly = context.now} {}
 
+void Followers::on_proposal(uint64_t sequence, uint64_t last_beat) {
+  payload_entry_ = recent_payloads_[last_beat + 1] = sequence;
+  if (recent_payloads_.size() > kRecentPayloads) recent_payloads_.erase(recent_payloads_.begin());
+}
+
 void Followers::on_ack(const Ack& ack, const Sender& sender) {
   if (ack.epoch != epoch_ || ack.promised != epoch_) return;
   const LocalTime now = context_->now;
@@ -42,8 +48,11 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
   }
   if (sequence_in(epoch_, ack.held) > follower.held || follower.held >= payload_entry_) {
     follower.missed = false;
-  } else if (ack.beat > std::max(follower.beat, beat_before_payload_)) {
-    follower.missed = true;
+  } else if (ack.beat > follower.beat) {
+    // A far follower answers beats from before the newest payload, which may be on its way.
+    const auto later = recent_payloads_.upper_bound(ack.beat);
+    follower.missed |=
+        later == recent_payloads_.begin() || follower.held < std::prev(later)->second;
   }
   follower.held = std::max(follower.held, sequence_in(epoch_, ack.held));
   follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
