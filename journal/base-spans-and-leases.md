@@ -1,6 +1,6 @@
 # Base spans and leases
 
-The design is [spec/leases.md](../spec/leases.md). This entry is about how it got its shape. Nothing of it was built when this was written.
+The design is [spec/leases.md](../spec/leases.md). This entry is about how it got its shape, before any of it was built. [Building base pins](building-base-pins.md) goes on from there.
 
 ## The problem
 
