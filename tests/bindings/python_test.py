@@ -105,6 +105,16 @@ class Live(unittest.TestCase):
         self.assertEqual(site.scope_name(Scope.SITE), os.environ["SITE"])
         self.assertRaisesRegex(spanclock.Error, "no such scope", spanclock.Clock, scope="nowhere")
 
+    def test_a_new_handle_converts_a_token_from_before_the_last_sync(self) -> None:
+        with spanclock.Clock(scope="site") as site:
+            site.wait_ready(30)
+            before, token = site.now(), self.here.next_token()
+            self.here.wait_past(token.id.time_ns)
+            after = site.now()
+        self.here.wait_past(token.id.time_ns + 500_000_000)
+        bounds = spanclock.Clock(scope="site").convert(token.text)
+        self.assertFalse(bounds.before(before) or bounds.after(after))
+
     def test_a_long_wait_ends_in_either_style(self) -> None:
         soon = self.here.now_monotonic().latest_ns + 120_000_000
         self.here.wait_past(soon, timeout=30)
