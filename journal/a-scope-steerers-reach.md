@@ -46,7 +46,7 @@ Figures are a site's widest half-width in ms, in the simulator. Rules 1 to 4 wer
 
 With rules 1 to 7 and base pins, and before votes had weights, 3 of the 87 scenarios were worse than with one steerer. One was that region of 5 + 4. The study's three scripts pass on real processes.
 
-- At feature level 4, where a two-site region's link is cut and the cluster makes one site pay, the region shares the cost: 1.15 ms each, against 0.74 and 1.8.
-- A region follows the cluster's verdict on a slow site a little late: the sound site has 0.69 ms for a while, and then 0.46.
+- Where a two-site region's link is cut and the cluster makes one site pay, the region shares the cost: 1.15 ms each, against 0.74 and 1.8.
+- Beside a slow site, a region's sound sites have up to 0.69 ms for a while, and 0.46 to 0.5 on average, against 0.37 with one steerer.
 - If the steering site goes deaf, the takeover once took 1 s, and the others had 0.57 ms. I didn't trace that.
 - A steerer's messages take one relay, and a chain one outside site.
