@@ -81,6 +81,7 @@ Json load_of(ServerMachine& server, Network& network) {
       {"name", server.name()},
       {"running", server.running()},
       {"steers", server.running() && server.steers() != 0},
+      {"pace_ms", server.running() ? to_ms(server.pace()) : 0.0},
       {"packets", traffic.packets},
       {"dropped", traffic.dropped},
       {"interface_busy", share(traffic.busy)},
