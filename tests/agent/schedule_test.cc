@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/quorum/watch.h"
+
 namespace sc {
 namespace {
 
@@ -88,6 +90,40 @@ TEST_F(Scheduling, APacedHostTakesNoMoreThanALongerPaceCanMakeUpFor) {
 TEST_F(Scheduling, APacedHostMendsARunOfLatePacketsWithWhatItHasSaved) {
   settle(200ms, 1s);
   for (int n = 0; n < 6; ++n) EXPECT_EQ(steady(10ms), 125ms);
+}
+
+TEST_F(Scheduling, APacedHostInDebtStillGetsRetriesAtGapsThatDouble) {
+  settle(200ms, 2s);
+  // As when it probes a dead server in each round.
+  for (int n = 0; n < 40; ++n) gap_after({Phase::steady, 4, false, kMark});
+  for (const Duration gap : {250ms, 500ms, 1000ms, 1800ms})
+    EXPECT_EQ(gap_after({Phase::steady, 4, false, 10ms}), gap);
+}
+
+TEST_F(Scheduling, APacedHostRetriesThoughItHasNeverHadAGoodHop) {
+  conditions.pace = 2s;
+  conditions.drift = conditions.period() / kTimePerDrift;
+  gap_after({Phase::warming, 2, false, 30ms});
+  EXPECT_EQ(steady(1ms), 250ms);
+}
+
+TEST_F(Scheduling, HostsSpreadOverAllThatTheirPeriodGrowsBy) {
+  for (const double draw : {0.0, 0.25, 0.5, 0.75}) {
+    settle(200ms);
+    conditions.pace = 2s;
+    const double spread = 0.9 + 0.2 * draw;
+    EXPECT_NEAR(steady(kMark, draw) / 1ms, (200 + 1800 * draw) * spread, 1);
+    EXPECT_EQ(steady(), 2s);
+  }
+}
+
+TEST_F(Scheduling, AFirstRetryMeetsTheWatchWhileThePeriodGrows) {
+  for (const double draw : {0.0, 0.999}) {
+    settle(200ms);
+    conditions.pace = kSlowestPace;
+    const Duration first = steady(kMark, draw);
+    EXPECT_LT(first + gap_after({Phase::silent, 4, true}, draw), kHostsReturnIn);
+  }
 }
 
 TEST_F(Scheduling, RequestsInVainAreLittleMoreThanTheUsualShare) {

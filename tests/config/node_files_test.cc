@@ -22,6 +22,7 @@ TEST(NodeConfig, EveryFieldSurvivesBeingWritten) {
       .http = Address::v4(0x7f000001, 40),
       .vmclock = "none",
       .xdp_interface = "eth1",
+      .max_requests_per_s = 12'500,
       .software_clock = folder / "clocks#3",
       .events = "/else/events"};
   ASSERT_TRUE(write_config(folder / "s.toml", server));

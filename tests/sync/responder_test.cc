@@ -302,5 +302,19 @@ TEST_F(Responding, AsksForASlowerPaceOnlyWhileBusy) {
   EXPECT_EQ(work(0.3), 0s);
 }
 
+TEST_F(Responding, SendsACrowdAwayWhileNeitherSideHasTime) {
+  responder.declare_capacity(1000);
+  for (int n = 0; n < 30; ++n) {
+    for (int host = 0; host < 100; ++host) ask({.host = 1, .attendance = Attendance{100'000}});
+    responder.on_load(0, Responder::kLoadPeriod);
+  }
+  const Duration pace = ask({}).pace_us * 1us;
+  ASSERT_GT(pace, 0s);
+  ASSERT_LT(pace, 1s);
+  service.times = {};
+  EXPECT_EQ(ask({}).pace_us * 1us, kLongestSilence);
+  EXPECT_EQ(ask({.era = service.era}).pace_us * 1us, pace);  // it can hand the time back
+}
+
 }  // namespace
 }  // namespace sc::test

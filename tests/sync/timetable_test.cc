@@ -119,6 +119,86 @@ TEST_F(Crowd, StaysPacedIfAQueueComesBackWheneverItIsNot) {
   EXPECT_GT(timetable.pace(), 0s);
 }
 
+TEST_F(Crowd, KeepsACapacityThatOnlyAQueueShowed) {
+  hosts = 100;
+  pass(2s);
+  hosts = 1000;
+  capacity = 9800;  // too few are lost to count
+  full_queue = 5ms;
+  pass(1s);
+  for (int step = 0; step < 250; ++step) {
+    pass(kStep);
+    ASSERT_LT(rate(), capacity * 0.4) << step;
+  }
+}
+
+TEST_F(Crowd, KeepsItsRoomWhileMoreLoadWouldQueue) {
+  capacity = 5000;
+  for (int step = 0; step < 3000; ++step) {
+    round_trip = 100us + scaled(100us, rate() / capacity);
+    pass(kStep);
+  }
+  EXPECT_LT(rate(), capacity * 0.4);
+}
+
+TEST_F(Crowd, KeepsItsCapacityThroughASpellOfLosses) {
+  capacity = 5000;
+  pass(10s);
+  loss = 0.5;
+  for (int step = 0; step < 300; ++step) {
+    if (step == 150) loss = 0;
+    pass(kStep);
+    ASSERT_LT(rate(), capacity * 0.8) << step;
+  }
+  EXPECT_GT(rate(), capacity / 4);
+}
+
+TEST_F(Crowd, IsSlowedOnceByANetworkThatIsLateOnAndOff) {
+  pass(3s);
+  for (int spell = 0; spell < 20; ++spell) {
+    round_trip = 2ms + spell % 3 * 500us;
+    for (int step = 0; step < 25; ++step) {
+      pass(kStep);
+      ASSERT_LE(timetable.pace(), spell == 0 ? 3 * kPoll : 0s) << spell;
+    }
+    round_trip = 100us;
+    pass(2s);
+  }
+}
+
+TEST_F(Crowd, IsSlowedFurtherOnceTheNetworkCarriesMuchLess) {
+  capacity = 8000;
+  pass(10s);
+  capacity = 2400;
+  pass(40s);
+  for (int step = 0; step < 100; ++step) {
+    pass(kStep);
+    ASSERT_LT(rate(), capacity / 2) << step;
+  }
+}
+
+TEST_F(Crowd, SpendsItsRoomBeforeThePaceNearsTheLongestSilence) {
+  timetable.declare_capacity(10'000);
+  for (const auto& [size, pace] :
+       {std::pair{1800, 1000}, {4000, 2000}, {6000, 2000}, {7800, 2400}}) {
+    hosts = size;
+    pass(20s);
+    EXPECT_NEAR(timetable.pace() / 1ms, pace, 20) << size;
+  }
+}
+
+TEST_F(Crowd, IsGivenAHigherMarkAtOnceWhenTheNetworkFills) {
+  timetable.declare_capacity(10'000);
+  pass(10s);
+  const Duration mark = timetable.mark();
+  flood = 10'000;
+  pass(kStep);
+  EXPECT_GT(timetable.mark(), mark + 80us);
+  flood = 0;
+  pass(kStep);
+  EXPECT_NEAR(timetable.mark() / 1us, mark / 1us, 5);
+}
+
 TEST_F(Crowd, IsNotSlowedByDelaysThatSpareTheQuickerExchanges) {
   stall = 20ms;
   pass(1s);

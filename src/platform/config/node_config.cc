@@ -86,6 +86,7 @@ Result<ServerConfig> load_server_config(const Path& file) {
   config.reply_threads = top.integer("reply_threads", 0, kMostReplyThreads).value_or(0);
   if (const auto seconds = top.integer("host_expiry_s", 0, kLongestHostExpiry / 1s))
     config.host_expiry = *seconds * 1s;
+  config.max_requests_per_s = top.integer("max_requests_per_s", 100, 1'000'000'000);
   config.xdp_interface = top.text("xdp_interface").value_or("");
   config.http = read_address(top, "http");
   config.vmclock = read_vmclock(top);
@@ -149,6 +150,8 @@ Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
   if (config.reply_threads != 0) out.raw("reply_threads", std::to_string(config.reply_threads));
   if (config.host_expiry != ServerConfig{}.host_expiry)
     out.raw("host_expiry_s", std::to_string(config.host_expiry / 1s));
+  if (config.max_requests_per_s)
+    out.raw("max_requests_per_s", std::to_string(*config.max_requests_per_s));
   if (!config.xdp_interface.empty()) out.text("xdp_interface", config.xdp_interface);
   out.address("http", config.http);
   if (!config.vmclock.empty()) out.text("vmclock", config.vmclock);

@@ -38,6 +38,7 @@ struct ServerConfig {
   std::optional<uint32_t> pulse_rate;  // the highest of that chronyd's reference clocks
   Path utc_log_dir;                    // empty: `utc` in `data_dir`
   Duration host_expiry = 1h;           // how long a silent host stays listed
+  std::optional<uint32_t> max_requests_per_s;  // that its network carries, with their replies
   // [testing]
   Path software_clock;  // the file of a software clock to run on
   Path events;          // every event is appended to it, as JSON Lines

@@ -27,6 +27,7 @@ struct Holdings {
   std::optional<ChronyClient> chrony;
   Path utc_log_dir;
   Duration host_expiry;
+  std::optional<uint32_t> max_requests_per_s;
 
   size_t reply_threads() const { return host_sockets.size() / 2; }
 };

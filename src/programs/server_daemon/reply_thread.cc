@@ -53,6 +53,7 @@ ReplyThread::ReplyThread(const UdpSocket& common, const UdpSocket& ticketed,
       clock_(std::move(clock)),
       keys_(first.keys),
       responder_(*keys_) {
+  responder_.declare_capacity(first.declared_capacity);
   briefing_.put(first);
   thread_ = std::thread([this] { run(); });
 }

@@ -22,8 +22,9 @@ struct Briefing {
   Service service;
   Baseline baseline;
   std::shared_ptr<const ServerKeys> keys;
-  bool may_lease = false;  // see why_no_leases
-  Duration pace{};         // as in the sum of all threads' counts
+  bool may_lease = false;                         // see why_no_leases
+  Duration pace{};                                // as in the sum of all threads' counts
+  double declared_capacity = Capacity::kUnknown;  // of one thread
 };
 
 struct ReplyCounts {

@@ -27,6 +27,7 @@ constexpr double kCredit = 1.5;
 constexpr double kPacedCredit = 4;
 
 constexpr double kEarliest = 0.125;  // of a period
+constexpr int kMostRetries = 3;      // whose gaps double from that to the whole
 // A host also waits so many round trips for each request, or twice as many at a start. Queues
 // lengthen those, so hosts that are all too wide at once slow down before any server tells them to.
 constexpr int kTripsPerRequest = 12;
@@ -66,24 +67,38 @@ void Schedule::begin(LocalTime now, double draw) {
       last_.missed || pace_ > 0ns
           ? owed_until_
           : std::min(paid_until_ + scaled(now - began_, kRequestsPerPeriod / kAllowance), now);
+  retries_ = retrying_ ? std::min(retries_ + 1, kMostRetries) : 0;
+  earlier_period_ = period_;
   began_ = now;
   due_by_ = kNever;
   draw_ = static_cast<float>(draw);
 }
 
-void Schedule::end(const Round& round, const Conditions& conditions, LocalTime now) {
+void Schedule::end(const Round& round, Conditions conditions, LocalTime now) {
   last_ = round;
   pace_ = conditions.pace;
+  period_ = conditions.period();
+  // Hosts that all took up a longer period at once would leave a hole, and then come as a wave. So
+  // each first takes one that is drawn from between the old and the new.
+  if (pace_ > 0ns && period_ > earlier_period_)
+    conditions.pace = earlier_period_ + scaled(period_ - earlier_period_, draw_);
   next_ = began_ + wanted_gap(conditions);
-  owed_until_ = debt(conditions.period());
-  next_ = std::max(next_, owed_until_);
+  owed_until_ = debt(conditions);
+  // A paced host whose hop calls for a retry gets it whatever it owes, but a run of them doubles
+  // the gaps until the debt counts again.
+  LocalTime allowed = owed_until_;
+  const bool steady = round.phase == Phase::steady && pace_ > 0ns;
+  if (steady) allowed = std::min(allowed, began_ + scaled(period_, kEarliest * (1 << retries_)));
+  retrying_ = steady && next_ - began_ < period_ / 2;
+  next_ = std::max(next_, allowed);
   if (is_silent(round.phase) && !is_silent(before_))
     next_ = std::min(next_, began_ + scaled(kLongestFirstRetry, 1 - kPacedSpread * draw_));
   next_ = std::max(next_, now);
 }
 
 // When the last round will have been paid for.
-LocalTime Schedule::debt(Duration period) const {
+LocalTime Schedule::debt(const Conditions& conditions) const {
+  const Duration period = conditions.period();
   const auto after = [this](Duration per, double allowance, double credit) {
     const Duration saved = got_time(last_.phase) && pays(last_.phase) ? scaled(per, credit) : 0ns;
     return std::max(paid_until_, began_ - saved) + scaled(per, last_.requests / allowance);
@@ -94,8 +109,9 @@ LocalTime Schedule::debt(Duration period) const {
     return std::min(after(period, kAllowance, kCredit), began_ + longest);
   }
   // Servers make up for early rounds with a longer pace, as far as the longest silence lets them.
-  const double room = last_.missed ? 0 : 1.0 * kRequestsPerPeriod * kLongestSilence / pace_;
-  return std::min(after(pace_, std::max(kPacedAllowance, room), kPacedCredit),
+  const double room =
+      last_.missed ? 0 : 1.0 * kRequestsPerPeriod * kLongestSilence / conditions.pace;
+  return std::min(after(conditions.pace, std::max(kPacedAllowance, room), kPacedCredit),
                   began_ + scaled(longest, 1 - kPacedSpread * draw_));
 }
 
@@ -150,9 +166,12 @@ Duration Schedule::steady_gap(const Conditions& conditions) const {
 // slower hosts make it much wider while servers have room. Less than a read's margin is worth no
 // request.
 Duration Schedule::tolerated_hop(const Conditions& conditions) const {
-  const Duration best = std::max(best_hop_ > 0ns ? best_hop_ : last_.hop, conditions.least_hop);
+  // A paced host has few hops to go by, and all of them may have met a queue.
+  const bool paced = conditions.pace > 0ns;
+  const Duration own = best_hop_ > 0ns ? best_hop_ : last_.hop;
+  const Duration best = std::max(paced ? 0ns : own, conditions.least_hop);
   const Duration most =
-      conditions.pace > 0ns ? kLargestDuration : best + conditions.drift / 4 + conditions.luck / 2;
+      paced ? kLargestDuration : best + conditions.drift / 4 + conditions.luck / 2;
   const Duration mark = std::clamp(conditions.mark > 0ns ? conditions.mark : usual_hop_,
                                    best - conditions.luck, most);
   return mark + conditions.drift + kReadMargin;

@@ -62,7 +62,7 @@ class Schedule {
   // `draw` is uniform in [0, 1).
   void begin(LocalTime now, double draw);
   // Again for each reply that comes after the round's end.
-  void end(const Round& round, const Conditions& conditions, LocalTime now);
+  void end(const Round& round, Conditions conditions, LocalTime now);
   // The next round begins by then, however this one ends.
   void hurry(LocalTime by) { due_by_ = std::min(due_by_, by); }
   // The host's clocks have jumped. If they do so again and again, one round a period comes of it.
@@ -78,7 +78,7 @@ class Schedule {
   Duration tolerated_hop(const Conditions& conditions) const;
 
  private:
-  LocalTime debt(Duration period) const;
+  LocalTime debt(const Conditions& conditions) const;
   Duration wanted_gap(const Conditions& conditions) const;
   Duration steady_gap(const Conditions& conditions) const;
 
@@ -92,10 +92,14 @@ class Schedule {
   LocalTime owed_until_ = paid_until_;  // and with it
   Duration waited_{};
   Duration usual_hop_{};
-  Duration best_hop_{};  // of late
-  Duration pace_{};      // as this round ended
+  Duration best_hop_{};                     // of late
+  Duration pace_{};                         // as this round ended
+  Duration period_ = Settings{}.host_poll;  // likewise
+  Duration earlier_period_{};               // as the round before ended
   float draw_ = 0;
-  uint8_t streak_ = 0;  // earlier rounds in a row that ended as the one before this
+  bool retrying_ = false;  // this round calls for another within half a period
+  uint8_t retries_ = 0;    // so did as many in a row before it
+  uint8_t streak_ = 0;     // earlier rounds in a row that ended as the one before this
   Phase before_ = Phase::vetting;
   bool in_step_ = true;  // with other hosts, perhaps
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <span>
+#include <utility>
 
 #include "protocol/sync/messages.h"
 
@@ -14,14 +15,31 @@ constexpr double kLeastCongesting = 500;
 // At any load, round trips may double and losses rise by half, and then by so much more.
 constexpr Duration kDelayNoise = 150us;
 constexpr double kLossNoise = 0.05;
-// While nothing queues, the capacity doubles in the first of these times, since one bad trial may
-// be a passing fault. After so many it takes the second.
+// Trouble that has come so often is no passing fault. Until then, the capacity doubles in the first
+// of these times while there is none, and afterwards in the second at best.
 constexpr int kStrikesToBeSure = 3;
 constexpr Duration kHopefulDoubling = 2s;
 constexpr Duration kWaryDoubling = 2min;
-constexpr Duration kMemory = 30s;  // of a bad trial, and of a path that has become a little worse
+constexpr Duration kMemory = 30s;  // of a cut, and of a path that has become a little worse
 
 }  // namespace
+
+void Capacity::Sample::add(std::optional<Duration> round_trip) {
+  if (round_trip) {
+    round_trips[answered++ % kSample] = *round_trip;
+  } else {
+    ++lost;
+  }
+}
+
+// Hosts keep their best edges, so only a queue that delays the quicker exchanges costs them. A
+// virtual machine's neighbours, who delay the slower ones at any load, don't.
+Capacity::Quality Capacity::Sample::quality() {
+  const std::span trips = std::span{round_trips}.first(std::min<size_t>(answered, kSample));
+  const auto quartile = trips.begin() + std::ssize(trips) / 4;
+  std::ranges::nth_element(trips, quartile);
+  return {trips.empty() ? 0ns : *quartile, loss()};
+}
 
 void Capacity::on_report(Duration age, std::optional<Duration> round_trip) {
   const auto back = static_cast<size_t>(age / std::max(moments_.front().length, 1ns));
@@ -29,20 +47,8 @@ void Capacity::on_report(Duration age, std::optional<Duration> round_trip) {
   // If next to nothing arrived then, the server was cut off, and not crowded.
   if (age > since_cut_ || (!round_trip && then.rate() < kLeastCongesting / 16)) return;
   ++(round_trip ? then.answered : then.lost);
-  if (round_trip) {
-    round_trips_[trial_.answered++ % kSample] = *round_trip;
-  } else {
-    ++trial_.lost;
-  }
-}
-
-// Hosts keep their best edges, so only a queue that delays the quicker exchanges costs them. A
-// virtual machine's neighbours, who delay the slower ones at any load, don't.
-Capacity::Quality Capacity::measured() {
-  const std::span trips = std::span{round_trips_}.first(std::min<size_t>(trial_.answered, kSample));
-  const auto quartile = trips.begin() + std::ssize(trips) / 4;
-  std::ranges::nth_element(trips, quartile);
-  return {trips.empty() ? unloaded_.round_trip : *quartile, trial_.loss()};
+  trial_.add(round_trip);
+  if (cut_ && then.rate() < cut_->cause.carried * 2 / 3) quiet_.add(round_trip);
 }
 
 // The replies a second that reached hosts in the trial's best moment. Losses are taken to be alike
@@ -63,71 +69,104 @@ double Capacity::most_carried() const {
   return most;
 }
 
-bool Capacity::delays(const Quality& seen) const {
-  return seen.round_trip > 2 * unloaded_.round_trip + kDelayNoise;
-}
-
-bool Capacity::drops(const Quality& seen) const {
-  return seen.loss > unloaded_.loss * 3 / 2 + kLossNoise;
+// Anything worse is trouble. A full network ends in losses, so those are not excused at a new load.
+Capacity::Quality Capacity::tolerated() const {
+  Quality base = usual_.worst(excused_.quality);
+  if (trial_.rate() > excused_.carried * 3 / 2) base.loss = usual_.loss;
+  return {2 * base.round_trip + kDelayNoise, base.loss * 3 / 2 + kLossNoise};
 }
 
 void Capacity::on_load(double rate, bool saturated, Duration over, Duration period) {
   since_cut_ = saturated ? 0ns : since_cut_ + over;
-  if (saturated) trial_ = {};
+  if (saturated) trial_ = quiet_ = {};
   trial_.length += over;
   trial_.requests += rate * over / 1s;
   std::ranges::rotate(moments_, moments_.end() - 1);
   moments_.front() = {over, rate * over / 1s};
   if (capacity_ != kUnknown) capacity_ = std::max(capacity_, most_carried());
-  if (trial_.length < 2 * period || trial_.answered + trial_.lost < kSample) return;
-  const Quality seen = measured();
-  if (!delays(seen) && !drops(seen)) {
-    on_calm(seen, period);
+  if (trial_.length < 2 * period || trial_.reports() < kSample) return;
+  const Quality seen = trial_.quality();
+  const Quality limit = tolerated();
+  const bool calm = seen.round_trip <= limit.round_trip && seen.loss <= limit.loss;
+  if (calm) {
+    on_calm(seen);
   } else if (capacity_ == kUnknown && trial_.rate() < kLeastCongesting) {
-    unloaded_ = seen;
+    usual_ = usual_.worst(seen);
   } else {
-    on_congestion(seen);
+    on_trouble(seen, limit);
   }
-  trial_ = {};
+  std::ranges::rotate(calm_rates_, calm_rates_.end() - 1);
+  calm_rates_.front() = calm ? trial_.rate() : 0;
+  // Reports are a period old, so the first trials of an overload may look calm.
+  proven_rate_ = std::max(proven_rate_, std::ranges::min(calm_rates_));
+  trial_ = quiet_ = {};
 }
 
-void Capacity::on_congestion(const Quality& seen) {
-  if (!onset_) onset_ = {seen, capacity_, strikes_};
-  onset_->highest_rate = std::max(onset_->highest_rate, trial_.rate());
-  onset_->most_carried = std::max(onset_->most_carried, most_carried());
-  const bool no_better = (delays(seen) && seen.round_trip > onset_->quality.round_trip * 3 / 4) ||
-                         (drops(seen) && seen.loss > onset_->quality.loss * 3 / 4);
-  if (no_better && trial_.rate() < onset_->highest_rate * 2 / 3 &&
-      most_carried() < onset_->most_carried * 3 / 4) {
-    unloaded_ = seen;
-    capacity_ = onset_->capacity;
-    strikes_ = onset_->strikes;
-    onset_.reset();
-    return;
-  }
-  // Losses that come with a rise of the load leave no doubt.
-  strikes_ += drops(seen) && trial_.rate() > calm_rate_ * 3 / 2 ? kStrikesToBeSure : 1;
-  capacity_ = std::max(most_carried(), kLeastCongesting / 2);
+void Capacity::on_trouble(const Quality& seen, const Quality& limit) {
   since_cut_ = 0ns;
+  if (cut_ && quiet_.reports() >= kSample / 2) {
+    const Quality quiet = quiet_.quality();
+    const Quality& cause = cut_->cause.quality;
+    const bool late = quiet.round_trip > limit.round_trip;
+    const bool lossy = quiet.loss > limit.loss;
+    if (late || lossy) excused_ = {quiet, cut_->cause.carried};
+    if ((late && quiet.round_trip > cause.round_trip / 2) ||
+        (lossy && quiet.loss > cause.loss / 2)) {
+      capacity_ = cut_->earlier_capacity;
+      cut_.reset();
+      return;
+    }
+  }
+  if (!cut_) cut_ = {.earlier_capacity = capacity_};
+  Trouble& cause = cut_->cause;
+  cause = {cause.quality.worst(seen),
+           std::max({cause.carried, most_carried(), kLeastCongesting / 2})};
+  capacity_ = cause.carried;
+  if (!std::exchange(cut_->cured, false)) return;
+  // Trouble leaves no doubt if the load is new, or if losses come back as it rises.
+  const bool sure =
+      trial_.rate() > proven_rate_ * 3 / 2 ||
+      (seen.loss > limit.loss && most_carried() > calm_rates_.front() * 3 / 2 && cut_->strikes > 0);
+  cut_->strikes += sure ? kStrikesToBeSure : 1;
 }
 
-void Capacity::on_calm(const Quality& seen, Duration period) {
-  onset_.reset();
-  calm_rate_ = trial_.rate();
-  const Duration queue = seen.round_trip - unloaded_.round_trip;
-  const double creep = capacity_ == kUnknown ? std::min(1.0 * trial_.length / kMemory, 0.5) : 0;
-  unloaded_.round_trip += scaled(queue, queue < 0ns ? 0.25 : creep);
-  if (queue < -seen.round_trip) unloaded_.round_trip = seen.round_trip;
-  unloaded_.loss += (seen.loss - unloaded_.loss) * (seen.loss < unloaded_.loss ? 0.25 : creep);
-  if (strikes_ < kStrikesToBeSure) {
-    capacity_ *= std::exp2(1.0 * trial_.length / kHopefulDoubling);
-    if (capacity_ > 8 * most_carried()) capacity_ = kUnknown;
-    // Trouble that comes back with the load was no passing fault.
-    if (since_cut_ > kMemory) strikes_ = 0;
-  } else if (capacity_ < 2.5 * most_carried() && queue < period / kTimePerDrift / 8) {
-    // More load pays only while its queue costs far less than the drift over a period.
-    capacity_ *= std::exp2(1.0 * trial_.length / kWaryDoubling);
+void Capacity::on_calm(const Quality& seen) {
+  const auto doubled_in = [this](Duration time) { return std::exp2(1.0 * trial_.length / time); };
+  if (cut_ && cut_->strikes >= kStrikesToBeSure) {
+    kept_ = capacity_;
+    cut_.reset();
+  } else if (cut_) {
+    cut_->cured = true;
+    capacity_ *= doubled_in(kHopefulDoubling);
+    if (capacity_ > std::min(8 * most_carried(), cut_->earlier_capacity))
+      capacity_ = cut_->earlier_capacity;
+    if (since_cut_ > kMemory && capacity_ == cut_->earlier_capacity) cut_.reset();
+  } else if (since_cut_ > kMemory && capacity_ < 3 * most_carried()) {
+    // Noise alone makes half of the trials slower than usual, so the steps down are smaller.
+    const bool queues = seen.round_trip > usual_.round_trip;
+    capacity_ =
+        std::max(kept_, capacity_ * doubled_in(queues ? -2 * kWaryDoubling : kWaryDoubling));
   }
+  learn_the_path(seen);
+}
+
+void Capacity::learn_the_path(const Quality& seen) {
+  const double share = std::min(1.0 * trial_.length / kMemory, 0.5);
+  // Without a capacity, a load that grows must not pass for the path's own delay. With one, the
+  // usual round trip is that of the load which a cut brought.
+  const auto weight = [&](bool better) {
+    if (capacity_ == kUnknown) return better ? 0.25 : share;
+    return since_cut_ <= kMemory ? 0.25 : 0;
+  };
+  const Duration excess = seen.round_trip - usual_.round_trip;
+  usual_.round_trip += scaled(excess, excess < -seen.round_trip ? 1 : weight(excess < 0ns));
+  usual_.loss += (seen.loss - usual_.loss) * weight(seen.loss < usual_.loss);
+  // An excuse fades while the trouble stays away.
+  Quality& excuse = excused_.quality;
+  const bool late = seen.round_trip > 2 * usual_.round_trip + kDelayNoise;
+  excuse.round_trip = late ? std::max(excuse.round_trip, seen.round_trip)
+                           : scaled(excuse.round_trip, 1 - share / 2);
+  excuse.loss = std::clamp(seen.loss, excuse.loss * (1 - share / 2), excuse.loss);
 }
 
 }  // namespace sc

@@ -3,9 +3,16 @@
 // Finds how many requests a second the network carries to one thread of a server and back.
 //
 // A server can't see the queues and limits of switches, hypervisors and clouds, but its hosts can.
-// It judges their reports in trials of two periods. If a trial finds a standing queue or lost
-// packets, then what got through is the capacity. If half of that load does no better, the trouble
-// is the path's own, and the finding is taken back.
+// It judges their reports in trials of two periods. If a trial finds trouble, which is a standing
+// queue or lost packets, the server cuts the capacity to what got through, and so slows its hosts.
+// Trouble may have other causes than the load, so a cut is an experiment:
+//
+// - If the trouble also comes at a much lower load, the cut is taken back, and trouble of that size
+//   brings no other cut for a while.
+// - If it stops, and had come with a load that was never carried well, the cut is kept.
+// - Otherwise the load is soon let back up. The cut is kept if the trouble keeps returning with it.
+//
+// A capacity that is kept rises if more gets through, or slowly while more load adds no queue.
 
 #include <algorithm>
 #include <array>
@@ -37,6 +44,10 @@ class Capacity {
   struct Quality {
     Duration round_trip{};
     double loss = 0;
+
+    Quality worst(const Quality& other) const {
+      return {std::max(round_trip, other.round_trip), std::max(loss, other.loss)};
+    }
   };
   // A stretch of time, and what hosts have reported of it.
   struct Spell {
@@ -47,32 +58,44 @@ class Capacity {
 
     double rate() const { return requests * 1s / std::max(length, 1ns); }
     double loss() const { return lost / std::max(1.0 * lost + answered, 1.0); }
+    size_t reports() const { return size_t{answered} + lost; }
   };
-  // The first of a run of bad trials.
-  struct Onset {
+  struct Sample : Spell {
+    std::array<Duration, kSample> round_trips{};  // the latest
+
+    void add(std::optional<Duration> round_trip);
+    Quality quality();
+  };
+  // Trouble, and the most requests a second that got through meanwhile.
+  struct Trouble {
     Quality quality;
-    double capacity = kUnknown;  // these two before it
-    int strikes = 0;
-    double highest_rate = 0;  // these two of the whole run
-    double most_carried = 0;
+    double carried = 0;
+  };
+  // One that is neither kept nor taken back yet.
+  struct Cut {
+    double earlier_capacity = kUnknown;
+    Trouble cause;
+    int strikes = 0;    // how often the trouble has come
+    bool cured = true;  // the last trial found none
   };
 
-  Quality measured();
   double most_carried() const;
-  bool delays(const Quality& seen) const;
-  bool drops(const Quality& seen) const;
-  void on_congestion(const Quality& seen);
-  void on_calm(const Quality& seen, Duration period);
+  Quality tolerated() const;
+  void on_trouble(const Quality& seen, const Quality& limit);
+  void on_calm(const Quality& seen);
+  void learn_the_path(const Quality& seen);
 
   double capacity_ = kUnknown;
-  int strikes_ = 0;           // bad trials that it rests on
-  double calm_rate_ = 0;      // in the last good trial
-  Duration since_cut_{};      // older exchanges met another load
-  Quality unloaded_{1500us};  // no site with longer round trips can keep the promised width
-  Spell trial_;
-  std::array<Spell, 64> moments_{};              // one for each `on_load`, the latest first
-  std::array<Duration, kSample> round_trips_{};  // the trial's latest
-  std::optional<Onset> onset_;
+  double kept_ = kUnknown;  // what `capacity_` has slowly risen from
+  std::optional<Cut> cut_;
+  Duration since_cut_{};                // older exchanges met another load
+  std::array<double, 3> calm_rates_{};  // of the last trials, the latest first; 0 if in trouble
+  double proven_rate_ = 0;              // the highest that has lasted through so many
+  Quality usual_{1500us};  // no site with longer round trips can keep the promised width
+  Trouble excused_;        // since a cut did not cure it
+  Sample trial_;
+  Sample quiet_;                     // its exchanges that met much less load than `cut_` blames
+  std::array<Spell, 64> moments_{};  // one for each `on_load`, the latest first
 };
 
 }  // namespace sc

@@ -7,7 +7,13 @@ namespace sc {
 namespace {
 
 constexpr double kThreadsShare = 0.7;
-constexpr double kNetworksShare = 0.45;
+// The network's queue grows steeply beyond the second share. The first leaves room for the hosts of
+// two servers in five that die, who go on asking for a period before a longer pace reaches them.
+constexpr double kNetworksShare = 0.36;
+constexpr double kNetworksUtmost = 0.65;
+// That room is spent before the pace passes this. A longer one would leave hosts no time to spread
+// their rounds within the longest silence.
+constexpr Duration kLongestRoomyPace = kLongestSilence * 4 / 5;
 constexpr double kSaturated = 0.9;
 // The share of rounds that end under the mark: while hosts are paced; while no period has room for
 // them all; and otherwise, less so much for each share of their requests that they leave unused.
@@ -63,10 +69,20 @@ void Timetable::move_mark(Duration hop) {
     mark_ -= scaled(mark_, 1 / std::clamp(hosts_, 3.0, 64.0));
 }
 
+// The period at which the hosts would fill this share of the network, or the thread's share.
+Duration Timetable::period_to_fill(double share) const {
+  const double cost = busy_ / std::max(agents_rate_ + others_rate_, 1.0);
+  const double budget = 1 / std::max({cost / kThreadsShare, 1 / (capacity() * share), 1e-9});
+  // Each of the others takes a host's place. But a flood must not take more than half of them.
+  const double left = std::max(budget - others_rate_, budget / 2);
+  return std::min(scaled(1s, kRequestsPerPeriod * hosts_ / left), kSlowestPace);
+}
+
 void Timetable::on_load(double busy, Duration over, Duration poll) {
   const double seconds = 1.0 * over / 1s;
   const auto rate = [seconds](size_t count) { return static_cast<double>(count) / seconds; };
-  network_.on_load(rate(seen_.agents + seen_.others), busy > kSaturated, over, period_);
+  const double arrivals = rate(seen_.agents + seen_.others);
+  network_.on_load(arrivals, busy > kSaturated, over, period_);
   approach(busy_, std::clamp(busy, 0.0, 1.0), 3 * seconds);
   approach(agents_rate_, rate(seen_.agents), 3 * seconds);
   approach(others_rate_, rate(seen_.others), 3 * seconds);
@@ -76,14 +92,15 @@ void Timetable::on_load(double busy, Duration over, Duration poll) {
   approach(hosts_, counted, 1.0 * over / period_ / (counted > hosts_ * (1 + noise) ? 0.5 : 1.5));
   seen_ = {};
 
-  // Each of the others takes a host's place. But a flood must not take more than half of them.
-  const double cost = busy_ / std::max(agents_rate_ + others_rate_, 1.0);
-  const double budget =
-      1 / std::max({cost / kThreadsShare, 1 / (network_.requests_per_s() * kNetworksShare), 1e-9});
-  const double left = std::max(budget - others_rate_, budget / 2);
-  const Duration fills = std::min(scaled(1s, kRequestsPerPeriod * hosts_ / left), kSlowestPace);
+  const Duration fills = std::min(period_to_fill(kNetworksShare),
+                                  std::max(period_to_fill(kNetworksUtmost), kLongestRoomyPace));
   need_ = fills > std::min(poll, kLongestUnpaced) ? fills : 0ns;
   period_ = std::min(std::max(poll, pace()), kLongestSilence);
+
+  // Early rounds lengthen a queue, which brings more of them, and a longer pace takes a period to
+  // act. So the mark rises at once as the network fills, by up to the drift over half a period.
+  const double fullness = (arrivals / capacity() - kNetworksUtmost) / (1 - kNetworksUtmost);
+  relief_ = scaled(period_ / 2 / kTimePerDrift, std::clamp(fullness, 0.0, 1.0));
 }
 
 }  // namespace sc

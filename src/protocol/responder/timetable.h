@@ -2,7 +2,7 @@
 
 // What one thread of a server tells its hosts about when to ask: the pace, and the mark.
 //
-// The pace is the period at which its hosts fill its budget: 45% of what the network carries, or
+// The pace is the period at which its hosts fill its budget: 36% of what the network carries, or
 // 70% of its own time. The rest is for the hosts of a server that dies. It counts the hosts and
 // stores none, since the waits that one reports add up to a second in each second. All threads
 // name the same pace, or else the hosts of one would fill the network that they share.
@@ -29,6 +29,8 @@ class Timetable {
   }
   // The thread worked for the share `busy` of the last `over`. Hosts' own period is `poll`.
   void on_load(double busy, Duration over, Duration poll);
+  // An operator says that the network carries no more requests a second to this thread.
+  void declare_capacity(double requests_per_s) { declared_ = requests_per_s; }
   // The longest `need` of the server's threads.
   void follow(Duration need) { longest_need_ = need; }
 
@@ -36,7 +38,7 @@ class Timetable {
   Duration need() const { return need_; }
   Duration pace() const { return std::max(need_, longest_need_); }
   // 0 until a host has reported a hop.
-  Duration mark() const { return mark_; }
+  Duration mark() const { return mark_ > 0ns ? mark_ + relief_ : 0ns; }
 
  private:
   // Since the last `on_load`.
@@ -47,6 +49,8 @@ class Timetable {
   };
 
   void move_mark(Duration hop);
+  double capacity() const { return std::min(network_.requests_per_s(), declared_); }
+  Duration period_to_fill(double share) const;
 
   Capacity network_;
   Seen seen_;
@@ -54,6 +58,8 @@ class Timetable {
   Duration need_{};
   Duration longest_need_{};
   Duration mark_{};
+  Duration relief_{};  // added to it while the network is nearly full
+  double declared_ = Capacity::kUnknown;
   double hosts_ = 0;
   // Means over a third of a second.
   double busy_ = 0;
