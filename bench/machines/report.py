@@ -60,6 +60,17 @@ def print_causes(machines: list[Table], surveys: list[Table], begin: int, end: i
         )
 
 
+def print_periods(machines: list[Table], surveys: list[Table], duration: int) -> None:
+    """A capacity that servers keep shows as a level line, and one that they forget as a saw."""
+    periods: dict[int, list[float]] = {}
+    for line in surveys:
+        second = line["second"] - machines[0]["zero"]
+        periods.setdefault(second, []).append(line["median"]["period"] / 1000)
+    medians = [statistics.median(periods[n]) for n in sorted(periods) if n <= duration]
+    print(f"hosts' period in each second from {min(periods, default=0)} s, ms:")
+    print(" ", *(f"{period:.0f}" for period in medians))
+
+
 def print_phases(verdict: Table, phases: Table, late: int) -> None:
     """The verdict's seconds begin `late` after the story's."""
 
@@ -108,6 +119,7 @@ def main() -> int:
         for name, (begin, end) in story["phases"].items():
             print(name)
             print_causes(machines, surveys, begin, end)
+        print_periods(machines, surveys, story["duration_s"])
     return int(wrong > 0 or len(machines) != len(story["machines"]))
 
 

@@ -8,6 +8,9 @@ ADDRESSES has a line for each machine, in the story's order: each site's servers
 of its hosts. INDEX counts those lines from 0. Wall clocks must agree within a tenth of a second.
 A story kills servers by name, by site or as "steerer". Delays and cuts of the network are yours to
 impose. Each run needs a new plan, since a cluster is founded once. Judge it with report.py.
+
+A plan's --scale multiplies each site's hosts. Its --max-requests-per-s declares every server's
+capacity, which shows whether a lower load than the one that servers choose would be narrower.
 """
 
 import argparse
@@ -55,8 +58,17 @@ def machines_of(story: Table, addresses: list[str]) -> list[Table]:
     return machines
 
 
-def plan(story_file: Path, addresses: Path, folder: Path, programs: Path) -> None:
+def plan(
+    story_file: Path,
+    addresses: Path,
+    folder: Path,
+    programs: Path,
+    scale: float,
+    max_requests_per_s: int | None,
+) -> None:
     story = tomllib.loads(story_file.read_text())
+    for site in story["site"]:
+        site["hosts"] = round(site.get("hosts", 0) * scale)
     story["machines"] = machines_of(story, addresses.read_text().split())
     words = [programs / "spanclock", "init", "--dir", folder, *story.get("init", [])]
     for machine in story["machines"]:
@@ -65,6 +77,9 @@ def plan(story_file: Path, addresses: Path, folder: Path, programs: Path) -> Non
     for region in story.get("region", []):
         words += ["--region", ",".join([region["name"], *region["sites"]])]
     subprocess.run(words, check=True, stdout=subprocess.DEVNULL)
+    if max_requests_per_s is not None:
+        for config in folder.glob("servers/*/server.toml"):
+            config.write_text(f"max_requests_per_s = {max_requests_per_s}\n{config.read_text()}")
     (folder / "story.json").write_text(json.dumps(story))
 
 
@@ -182,6 +197,8 @@ def main() -> None:
     planning, playing = commands.add_parser("plan"), commands.add_parser("play")
     for name in "story_file", "addresses", "folder":
         planning.add_argument(name, type=Path)
+    planning.add_argument("--scale", type=float, default=1)
+    planning.add_argument("--max-requests-per-s", type=int)
     planning.set_defaults(run=plan)
     for name, kind in ("folder", Path), ("index", int), ("start", int), ("results", Path):
         playing.add_argument(name, type=kind)
