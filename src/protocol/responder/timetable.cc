@@ -98,9 +98,9 @@ void Timetable::on_load(double busy, Duration over, Duration poll) {
   period_ = std::min(std::max(poll, pace()), kLongestSilence);
 
   // Early rounds lengthen a queue, which brings more of them, and a longer pace takes a period to
-  // act. So the mark rises at once as the network fills, by up to the drift over half a period.
-  const double fullness = (arrivals / capacity() - kNetworksUtmost) / (1 - kNetworksUtmost);
-  relief_ = scaled(period_ / 2 / kTimePerDrift, std::clamp(fullness, 0.0, 1.0));
+  // act. So the mark rises at once as the network's second half fills. When that is full, the mark
+  // is higher by the drift over a period, and few hosts come early.
+  relief_ = scaled(period_ / kTimePerDrift, std::clamp(2 * arrivals / capacity() - 1, 0.0, 1.0));
 }
 
 }  // namespace sc

@@ -58,7 +58,7 @@ class Timetable {
   Duration need_{};
   Duration longest_need_{};
   Duration mark_{};
-  Duration relief_{};  // added to it while the network is nearly full
+  Duration relief_{};  // added to it while the network is over half full
   double declared_ = Capacity::kUnknown;
   double hosts_ = 0;
   // Means over a third of a second.
