@@ -95,6 +95,34 @@ TEST(WallHistory, AWaitInAQueueCostsAThirdOfTheWayToTheNearerSampleAtMost) {
   EXPECT_LT(loss(100us, 8ms, -83'333), 50us);
 }
 
+TEST(WallHistory, TheSampleAfterASendCountsHoweverSoonTheReplyComes) {
+  Model model;
+  WallHistory history;
+  for (int round = 0; round < 3; ++round) {
+    model.pass(200ms, 0);
+    model.sample(history);
+    model.pass(90us, 0);
+    model.sample(history);
+    model.pass(15us, 0);
+    const Model::Packet reply = model.packet();
+    model.pass(200us, 0);
+    model.sample(history);
+    EXPECT_LT(history.no_earlier(reply.stamp) - reply.counter, 5100ns);
+  }
+}
+
+TEST(WallHistory, ABusyThreadStillPlacesAPacketThatWaitedLong) {
+  Model model;
+  WallHistory history;
+  Model::Packet packet;
+  for (int sample = 0; sample < 3000; ++sample) {
+    model.pass(10us, 0);
+    if (sample == 100) packet = model.packet();
+    model.sample(history);
+  }
+  EXPECT_LT(history.no_earlier(packet.stamp) - packet.counter, 70us);
+}
+
 TEST(WallHistory, SamplesThatMayHideAStepPlaceNoStamp) {
   for (const std::optional<int64_t> steps : {std::optional<int64_t>(7), std::optional<int64_t>()}) {
     WallHistory history;

@@ -104,6 +104,11 @@ Clock::Reading Clock::read() {
   return {seen.instant, seen.parting, sample.wall + source.wall_error(), restored, steps, missed};
 }
 
+void Clock::expect_packets() {
+  const WallSample sample = source_->machine().sample_wall();
+  if (glance()) own_.history_.add(sample);
+}
+
 bool Clock::adopt_vmclock() {
   if (!source_->adopt_vmclock()) return false;
   Baseline baseline = guard_.baseline();

@@ -80,6 +80,8 @@ class Clock {
   Reading read();
   // Changes nothing, and gives nothing if the clocks have left the last reading's oscillator.
   std::optional<Instant> glance() const { return own_.now(baseline()); }
+  // Call it after sending requests. A stamp loses less, the nearer a sample of the wall clock is.
+  void expect_packets();
   const Baseline& baseline() const { return guard_.baseline(); }
 
   // Call it every few seconds. It starts to watch a VMClock that has become usable since `open`,

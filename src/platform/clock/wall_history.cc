@@ -16,7 +16,9 @@ Duration longest(Duration wall) { return wall + wall / (WallHistory::kFastestSle
 
 void WallHistory::add(const WallSample& next) {
   if (count_ > 0 && (!next.steps || next.steps != sample(0).steps)) clear();
-  if (count_ < 2 || next.after - sample(1).after > kSpacing) {
+  if (count_ > kFresh && sample(kFresh - 2).after - sample(kFresh).after <= kSpacing) {
+    for (size_t age = kFresh - 1; age > 0; --age) ring_[index_of(age)] = sample(age - 1);
+  } else {
     newest_ = (newest_ + 1) % kKept;
     count_ = std::min(count_ + 1, kKept);
   }

@@ -39,10 +39,13 @@ class WallHistory {
 
  private:
   static constexpr size_t kKept = 128;
-  static constexpr Duration kSpacing = 500us;  // closer samples are thinned out
+  // Most stamps lie between the newest few samples. Older ones are thinned out to this spacing.
+  static constexpr size_t kFresh = 4;
+  static constexpr Duration kSpacing = 500us;
 
   // `age` 0 is the newest.
-  const WallSample& sample(size_t age) const { return ring_[(newest_ + kKept - age) % kKept]; }
+  size_t index_of(size_t age) const { return (newest_ + kKept - age) % kKept; }
+  const WallSample& sample(size_t age) const { return ring_[index_of(age)]; }
   // The age of the newest sample before `stamp`, or `count_`.
   size_t age_before(Duration stamp) const;
 
