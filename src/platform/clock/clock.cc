@@ -53,6 +53,8 @@ void ThreadClock::note(const WallSample& sample, const Instant& instant) {
   // A jump may lie between a new oscillator's first reading and the sample just before it.
   const bool unbroken = instant.oscillator == noted_.oscillator;
   if (!unbroken) history_.clear();
+  if (unbroken && shared_ && instant.oscillator != 0)
+    shared_->exchange(sample, instant.oscillator, history_);
   history_.add(unbroken ? sample : source_->machine().sample_wall());
   noted_ = instant;
 }
@@ -107,6 +109,23 @@ Clock::Reading Clock::read() {
 void Clock::expect_packets() {
   const WallSample sample = source_->machine().sample_wall();
   if (glance()) own_.history_.add(sample);
+}
+
+// The kernel replaces its line at each tick.
+Duration Clock::free_wait() const {
+  static const Duration tick = [] {
+    timespec resolution{};
+    clock_getres(CLOCK_REALTIME_COARSE, &resolution);
+    return Duration{resolution.tv_nsec};
+  }();
+  return stamps_work() && knows_wall_rate() ? tick : 0ns;
+}
+
+ThreadClock Clock::for_thread() {
+  if (!own_.shared_) own_.shared_ = std::make_shared<SharedSamples>();
+  ThreadClock other(source_);
+  other.shared_ = own_.shared_;
+  return other;
 }
 
 bool Clock::adopt_vmclock() {

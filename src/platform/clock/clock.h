@@ -13,6 +13,7 @@
 #include "common/time/oscillator.h"
 #include "platform/clock/missed_steps.h"
 #include "platform/clock/options.h"
+#include "platform/clock/shared_samples.h"
 #include "platform/clock/wall_history.h"
 
 namespace sc {
@@ -40,6 +41,8 @@ class ThreadClock {
   LocalTime received(std::optional<Duration> stamp);
   // Whether the last packet was dated by its stamp.
   bool stamps_work() const { return unstamped_ == 0; }
+  // Whether the last sample of the wall clock showed the kernel's rate.
+  bool knows_wall_rate() const { return history_.newest() != nullptr && history_.newest()->line; }
 
  private:
   friend class Clock;
@@ -48,6 +51,7 @@ class ThreadClock {
   std::shared_ptr<const ClockSource> source_;
   Instant noted_;
   WallHistory history_;
+  std::shared_ptr<SharedSamples> shared_;  // only if the node has several threads
   uint64_t unstamped_ = 1;  // packets in a row; stamps are not relied on before one has worked
 };
 
@@ -92,8 +96,11 @@ class Clock {
   // As in ThreadClock, as of the last `read`.
   LocalTime received(std::optional<Duration> stamp) { return own_.received(stamp); }
   bool stamps_work() const { return own_.stamps_work(); }
+  bool knows_wall_rate() const { return own_.knows_wall_rate(); }
+  // How long after the last sample packets may be taken from a socket, at no cost to their stamps.
+  Duration free_wait() const;
 
-  ThreadClock for_thread() const { return ThreadClock(own_.source_); }
+  ThreadClock for_thread();
   Duration wall_steps() const { return own_.wall_steps(); }
   // The node's boot id; a software clock has its own.
   uint64_t boot() const;

@@ -168,15 +168,23 @@ Duration Machine::wall_steps(Duration known) const {
 
 WallSample Machine::sample_wall() const {
   std::optional<Bracketed<Duration>> wall;
+  std::optional<WallLine> line;
   const auto sample = [&] {
-    wall = bracketed(CLOCK_MONOTONIC_RAW, [] { return system_clock(CLOCK_REALTIME); });
+    line = LinePage::of_kernel().during([&wall] {
+      wall = bracketed(CLOCK_MONOTONIC_RAW, [] { return system_clock(CLOCK_REALTIME); });
+      return ClockReadings{.before = wall->before,
+                           .wall = wall->value,
+                           .after = wall->after,
+                           .coarse_wall = system_clock(CLOCK_REALTIME_COARSE)};
+    });
   };
   const auto steps = exact_steps(sample);
   if (!wall) sample();
   return {.wall = wall->value,
           .before = wall->before - monotonic_offset,
           .after = wall->after - monotonic_offset,
-          .steps = steps ? std::optional(steps->count()) : std::nullopt};
+          .steps = steps ? std::optional(steps->count()) : std::nullopt,
+          .line = line};
 }
 
 }  // namespace sc

@@ -12,6 +12,15 @@ namespace {
 Duration shortest(Duration wall) { return wall - wall / (WallHistory::kFastestSlew + 1) - 3ns; }
 Duration longest(Duration wall) { return wall + wall / (WallHistory::kFastestSlew - 1) + 3ns; }
 
+// Whether the kernel had no other line between the two samples.
+bool adjoin(const std::optional<WallLine>& last, const std::optional<WallLine>& next) {
+  return last && next && (last == next || next->count - last->count == WallLine::kNext);
+}
+
+Duration on_line_of(const WallSample& sample, Duration stamp) {
+  return sample.after + scaled(stamp - sample.wall, sample.line.value().counter_per_wall) + 3ns;
+}
+
 }  // namespace
 
 void WallHistory::add(const WallSample& next) {
@@ -40,6 +49,9 @@ Duration WallHistory::no_earlier(Duration stamp) const {
   const WallSample& next = sample(age - 1);
   if (age == count_) return next.after;
   const WallSample& last = sample(age);
+  if (adjoin(last.line, next.line))
+    return std::clamp(std::max(on_line_of(last, stamp), on_line_of(next, stamp)), last.after,
+                      std::max(last.after, next.after));
   const Duration from_last = last.after + longest(stamp - last.wall);
   const Duration from_next = next.after - shortest(next.wall - stamp);
   return std::max(last.after, std::min({from_last, from_next, next.after}));

@@ -3,9 +3,10 @@
 // Turns the kernel's packet stamps, which are wall-clock time, into bounds on the counter. Pure.
 //
 // The wall clock is stepped and slewed, so it is sampled against the counter, and a stamp is placed
-// between the two samples around it. Steps are seen exactly and end the history. Slews are not:
-// two opposite ones may cancel out between two samples. So the kernel's fastest is always allowed
-// for, and a stamp loses up to a third of its distance from the nearer sample.
+// between the two samples around it. Steps are seen exactly and end the history. If the kernel has
+// had no line (see wall_line.h) but those of the two samples, the stamp lies on one of them, and
+// loses nothing. Otherwise two opposite slews may have cancelled out between them. So the kernel's
+// fastest is allowed for, and the stamp loses up to a third of its distance from the nearer sample.
 
 #include <array>
 #include <cstddef>
@@ -13,6 +14,7 @@
 #include <optional>
 
 #include "common/time/units.h"
+#include "platform/clock/wall_line.h"
 
 namespace sc {
 
@@ -22,6 +24,7 @@ struct WallSample {
   Duration after{};   // and just after
   // Changes whenever the wall clock is stepped. Nothing if the kernel doesn't show that exactly.
   std::optional<int64_t> steps = 0;
+  std::optional<WallLine> line;  // that gave `wall`, if the kernel shows it
 };
 
 class WallHistory {
@@ -36,6 +39,7 @@ class WallHistory {
   Duration no_earlier(Duration stamp) const;
   // False if the stamp can't date a packet any earlier than the newest sample does.
   bool can_place(Duration stamp) const { return age_before(stamp) > 0 && sample(0).steps; }
+  const WallSample* newest() const { return count_ > 0 ? &sample(0) : nullptr; }
 
  private:
   static constexpr size_t kKept = 128;

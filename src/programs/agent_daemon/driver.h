@@ -38,7 +38,7 @@ class AgentDriver {
   Duration until_timer() const;
   // If not zero, requests have just left. Sleep this long without watching the socket, then call
   // `on_readable`: one wake-up takes all replies, and their kernel stamps make up for the wait.
-  // Without stamps it is always zero, since the nap would count as round trip.
+  // It is zero wherever some of the wait would count as round trip.
   Duration nap() const { return nap_; }
 
   // The last call: tells the servers that this agent is stopped on purpose. It awaits no reply.
