@@ -145,6 +145,14 @@ void add_run(CLI::App& app, Arguments& arguments, int& exit_code) {
                  "Agents that share a process; by default 1 if the machine allows")
       ->check(CLI::Range(1U, kLargestPack))
       ->excludes(crowd);
+  run.add_option_function<std::string>(
+         "--lans",
+         [&](const std::string& by) {
+           arguments.options.lans = by == "relay" ? Lans::relay : Lans::endpoints;
+         },
+         "What delays packets within a site; by default the endpoints from 2,000 hosts on")
+      ->check(CLI::IsMember({"relay", "endpoints"}))
+      ->excludes(crowd);
   run.add_option("--server-cores", arguments.options.server_cores,
                  "Hold each server to this many cores, which nothing else of the run uses")
       ->check(CLI::Range(1U, 256U));

@@ -61,7 +61,8 @@ set_target_properties(spanclock_lab_main PROPERTIES INSTALL_RPATH $ORIGIN/${lib_
 install_programs(spanclock_server_main spanclock_lab_main)
 install_units(spanclock-server)
 install(FILES ${here}/systemd/ports.conf DESTINATION lib/systemd/system/spanclock-server.service.d)
-install(TARGETS spanclock_disk_shim DESTINATION ${CMAKE_INSTALL_BINDIR})  # the lab looks there
+install(TARGETS spanclock_disk_shim spanclock_lan_shim spanclock_lab_agent
+        DESTINATION ${CMAKE_INSTALL_BINDIR})  # the lab looks there
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples scenarios ${here}/helm
         DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock USE_SOURCE_PERMISSIONS)

@@ -1,5 +1,6 @@
 #include "run/disks.h"
 
+#include "run/lan.h"
 #include "run/shared_array.h"
 
 namespace sc::lab {
@@ -37,7 +38,10 @@ FilePath Disks::shim_link() const { return testbed_->workspace().memory() / "dis
 
 std::vector<std::string> Disks::environment(NodeId server) const {
   const char* asan = secure_getenv("ASAN_OPTIONS");
-  return {"LD_PRELOAD=" + shim_link().string(),
+  std::string shims = shim_link();
+  if (testbed_->lans() == Lans::endpoints)
+    shims += ':' + lan_shim_link(testbed_->workspace()).string();
+  return {"LD_PRELOAD=" + shims,
           fmt::format("{}={}", DiskSwitches::kVariable, switch_file(server).string()),
           fmt::format("ASAN_OPTIONS=verify_asan_link_order=0:{}", asan == nullptr ? "" : asan)};
 }

@@ -20,7 +20,7 @@ Firewall::Firewall(const Testbed& testbed, const Fleet& fleet, Crew& crew)
       applied_(testbed.end()) {}
 
 void Firewall::set(const Situation& situation) {
-  std::vector<SocketRule> rules = socket_rules(testbed_.scenario(), situation);
+  std::vector<SocketRule> rules = socket_rules(testbed_.scenario(), situation, testbed_.lans());
   rules.resize(rules_.size());
   for (NodeId id = 0; id < rules.size(); ++id) {
     if (rules[id] != rules_[id]) waiting_.insert(id);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "run/lan.h"
 #include "run/true_clock.h"
 
 namespace sc::lab {
@@ -89,6 +90,8 @@ void Fleet::order(NodeId host, uint32_t wanted) {
 Result<> Fleet::spawn(Process& process, Work work, const std::vector<std::string>& argv,
                       SpawnOptions options) const {
   options.nice = testbed_.placement().nice(work);
+  if (testbed_.lans() == Lans::endpoints)
+    options.environment.push_back(lan_delays_setting(testbed_.scenario(), testbed_.nodes()));
   options.own_session = testbed_.placement().divided();
   return Child::spawn(argv, options).map([&](Child child) {
     process.child = std::move(child);

@@ -54,6 +54,7 @@ Result<Equipment> equip(const Testbed& testbed, Crew& crew) {
     return Disks::open(testbed, sibling_program("spanclock-lab-disk.so"));
   });
   if (!disks) return tl::unexpected(disks.error());
+  if (testbed.lans() == Lans::endpoints) TRY(link_lan_shim(testbed.workspace()));
   auto events = EventLog::open(testbed);
   if (!events) return tl::unexpected(events.error());
   return Stampers::open(testbed).map([&](std::unique_ptr<Stampers>&& stampers) {
@@ -64,7 +65,24 @@ Result<Equipment> equip(const Testbed& testbed, Crew& crew) {
 
 uint32_t hosts_per_process(const Testbed& testbed, const RunOptions& options) {
   if (options.hosts_per_process != 0) return options.hosts_per_process;
+  if (testbed.lans() == Lans::endpoints) return 1;
   return fitting_hosts_per_process(testbed.hosts(), testbed.placement().cores_beside_demands());
+}
+
+// A relay that is short of CPU adds milliseconds to every round trip, so large runs do without it.
+Result<Lans> choose_lans(const Scenario& scenario, const RunOptions& options) {
+  constexpr size_t kMostRelayedHosts = 1999;
+  if (options.crowd || !relays_a_lan(scenario, Lans::relay)) return Lans::relay;
+  auto obstacle = obstacle_to_endpoints(scenario);
+  if (options.hosts_per_process > 1) obstacle = "the delays of agents that share a process";
+  if (obstacle && options.lans == Lans::endpoints)
+    return fail("only the relay can play {}; leave out --lans", *obstacle);
+  size_t hosts = 0;
+  for (const Site& site : scenario.sites) hosts += site.hosts;
+  const bool suit = hosts > kMostRelayedHosts && !obstacle &&
+                    (options.hosts_per_process == 1 ||
+                     fitting_hosts_per_process(hosts, usable_cores()) == 1);
+  return options.lans.value_or(suit ? Lans::endpoints : Lans::relay);
 }
 
 Result<> check_playable(const Fault& fault, const Scenario& scenario) {
@@ -201,9 +219,9 @@ class Run : private Audience {
     if (done) done = start_hosts();
     if (done && crowd_) done = crowd_->start();
     if (done) done = await([this] { return unready(); });
-    // A large crowd's start fills this machine, and so does one through the relay. Servers then
+    // A large crowd's start fills this machine, and so does one on slow networks. Servers then
     // slow their hosts, which hear that it is over only when they next ask.
-    if (testbed_.placement().divided() && (crowd_ || relays_a_lan(testbed_.scenario()))) {
+    if (testbed_.placement().divided() && (crowd_ || relays_a_lan(testbed_.scenario(), Lans::relay))) {
       for (const Duration due = true_now() + 3 * kLongestSilence; done && true_now() < due;)
         done = take_turn(due - true_now());
     }
@@ -277,6 +295,8 @@ class Run : private Audience {
     facts.members = administrator_.final_members();
     facts.notes.push_back(
         describe_processes(crowd_ ? 0 : hosts_per_process_, testbed_.placement()));
+    if (testbed_.lans() == Lans::endpoints)
+      facts.notes.emplace_back("packets within a site were delayed by their receivers");
     if (census_->hosts_per_sample() > 1) {
       facts.notes.push_back(fmt::format("requests were counted on one host in {}, and scaled up",
                                         census_->hosts_per_sample()));
@@ -317,7 +337,9 @@ Result<Report> run_scenario(const Scenario& scenario, const RunOptions& options,
   for (const Fault& fault : scenario.faults) TRY(check_playable(fault, scenario));
   if (const auto obstacle = options.crowd ? Crowd::obstacle(scenario) : std::nullopt)
     return fail("--crowd can't play {}", *obstacle);
-  const Testbed testbed(scenario, workspace, options);
+  RunOptions settled = options;
+  settled.lans = TRY(choose_lans(scenario, options));
+  const Testbed testbed(scenario, workspace, settled);
   if (const size_t needed = size_t{2} * testbed.first_host() * options.server_cores;
       needed > testbed.placement().cores()) {
     return fail("--server-cores {} needs {} cores, half of them for the servers, and there are {}",

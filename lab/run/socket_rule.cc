@@ -129,7 +129,7 @@ bool SocketRule::same_filter(const SocketRule& other) const {
          std::tie(other.peers, other.deaf, other.drops_marked, other.loss);
 }
 
-std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& situation) {
+std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& situation, Lans lans) {
   // Receivers look for the mark from the start, so that a fault needs to change only its target.
   const bool hosts_may_mark = isolates_any(
       scenario, [](const Fault& fault) { return fault.target.kind == Target::Kind::hosts; });
@@ -141,7 +141,7 @@ std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& 
   for (NodeId id = 0; id < rules.size(); ++id) {
     const NodeSituation& node = situation.nodes[id];
     const SiteView& site = sites[node.site];
-    if (site.servers.empty() || has_relayed_lan(scenario.sites[node.site])) continue;
+    if (site.servers.empty() || has_relayed_lan(scenario.sites[node.site], lans)) continue;
     // Only a whole site is isolated with both kinds of node, and they still reach each other.
     const uint64_t parts_of_site = ~(site.on_servers & site.on_hosts);
     const bool deaf = (node.deaf & parts_of_site) != 0;

@@ -9,6 +9,7 @@
 
 #include "common/base/result.h"
 #include "platform/os/fd.h"
+#include "run/options.h"
 #include "scenario/situation.h"
 
 namespace sc::lab {
@@ -35,7 +36,7 @@ struct SocketRule {
 };
 
 // One for each node. Traffic that passes the relay is left to it.
-std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& situation);
+std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& situation, Lans lans = Lans::relay);
 
 // Changes a socket that is under the rule `before`.
 Result<> apply_rule(int socket, const SocketRule& before, const SocketRule& rule);

@@ -19,9 +19,13 @@ Testbed::Testbed(const Scenario& scenario, const Workspace& workspace, const Run
       first_host_(std::ranges::find_if(nodes_, &Node::is_host) - nodes_.begin()),
       end_(options.crowd ? first_host_ : nodes_.size()),
       by_xdp_(options.xdp && hosts() < all_hosts()),
-      placement_(
-          first_host_, all_hosts(), options.server_cores,
-          {relays_a_lan(scenario), scenario.load.scopes, options.crowd, scenario.load.commit_wait}),
+      lans_(options.lans.value_or(Lans::relay)),
+      placement_(first_host_, all_hosts(), options.server_cores,
+                 {.relays_lans = relays_a_lan(scenario, lans_),
+                  .delays_at_endpoints = lans_ == Lans::endpoints,
+                  .stamps_in_scopes = scenario.load.scopes,
+                  .crowd = options.crowd,
+                  .waiting_share = scenario.load.commit_wait}),
       layout_(workspace.disk() / "cluster"),
       // A daemon that logs to a busy disk would stall.
       logs_((workspace.kept() ? workspace.disk() : workspace.memory()) / "logs") {}
@@ -38,7 +42,7 @@ FilePath Testbed::config(NodeId id) const {
 }
 
 Member Testbed::member(NodeId server, const Addresses& addresses) const {
-  const bool relayed = has_relayed_lan(scenario_.sites[nodes_[server].site]);
+  const bool relayed = has_relayed_lan(scenario_.sites[nodes_[server].site], lans_);
   return {nodes_[server].name, site_name(server),
           relayed ? addresses.wan(server) : addresses.lan(server), addresses.wan(server)};
 }

@@ -31,6 +31,7 @@ class Testbed {
   size_t hosts() const { return end_ - first_host_; }
   size_t all_hosts() const { return nodes_.size() - first_host_; }
   bool by_xdp() const { return by_xdp_; }  // a crowd asks its own site's servers so
+  Lans lans() const { return lans_; }
   const std::string& site_name(NodeId id) const { return scenario_.sites[nodes_[id].site].name; }
   std::optional<NodeId> server_named(std::string_view name) const;
   const Placement& placement() const { return placement_; }
@@ -62,6 +63,7 @@ class Testbed {
   NodeId first_host_;
   NodeId end_;
   bool by_xdp_;
+  Lans lans_;
   Placement placement_;
   Layout layout_;
   FilePath logs_;

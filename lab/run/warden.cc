@@ -1,5 +1,6 @@
 // The keeper whose agents are processes of their own: the real `spanclock-agent`.
 
+#include "lan_shim/delays.h"
 #include "platform/os/process.h"
 #include "platform/os/signals.h"
 #include "run/block.h"
@@ -62,7 +63,8 @@ class Warden : public SlotKeeper {
   }
 
   Signals signals_{kSlotSignal, SIGCHLD, SIGTERM};
-  std::string program_ = sibling_program("spanclock-agent");
+  std::string program_ = sibling_program(
+      secure_getenv(kLanDelaysVariable) != nullptr ? "spanclock-lab-agent" : "spanclock-agent");
   std::vector<Child> agents_{size()};
 };
 

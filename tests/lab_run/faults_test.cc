@@ -99,6 +99,20 @@ TEST_F(Lab, HostsMeetTheirOwnSitesDelayJitterAndFaults) {
   EXPECT_EQ(figure("/costs/wan_host_packets_per_s"), 0) << "a quick site is left to loopback";
 }
 
+// A hop is half of a round trip, and less where the host keeps the best edges of several.
+TEST_F(Lab, TheEndpointsCanImposeASitesDelayJitterAndFaults) {
+  const std::string scenario = std::string("duration_s = 4\n") + kFastDrift + site("a", 3, 2);
+  const std::vector<std::string> flags{"--lans", "endpoints"};
+  const std::string slow = "lan_delay_ms = 20\nlan_jitter_ms = 20\n";
+  ASSERT_EQ(run(scenario + slow + fault(0, "isolate", "target = \"hosts:1\""), flags), 0)
+      << output();
+  EXPECT_GT(figure("/costs/host_hop_us"), 21'000);
+  EXPECT_GT(figure("/sites/a/series/max_of_all/3"), 90);
+  EXPECT_EQ(figure("/costs/wan_host_packets_per_s"), 0);
+  EXPECT_EQ(run(scenario + slow + "lan_duplicate_percent = 1\n", flags), 2);
+  EXPECT_THAT(output(), testing::HasSubstr("only the relay can play the duplicates"));
+}
+
 // The far site costs the cluster's scope 10 ms, which no load can take away.
 TEST_F(Lab, HostsStampAndWaitInEveryScopeThatTheyHave) {
   ASSERT_EQ(run("duration_s = 3\n" + site("a", 3, 2) + site("b", 3, 2) + site("far", 3, 2) +
