@@ -96,6 +96,51 @@ TEST(Delay, ReadsHoldDelayedTimeAndNeverLeapHoweverLateASlotComes) {
   }
 }
 
+TEST(Delay, AnEdgeThatIsHandedOverHoldsDelayedTimeAndWidensNoRead) {
+  int handovers = 0;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    Random random(seed);
+    const World world(random);
+    std::optional<Estimate> held;
+    SlotChain chain;
+    for (int step = kStepsOfDelay; step < 19'000; ++step) {
+      const LocalTime now = world.counter[step];
+      if (!held || random.below(150) == 0) {
+        const Span span{world.time[step] - Duration{random.below(100'000)},
+                        world.time[step] + Duration{random.below(100'000)}};
+        const auto trail = seed % 2 == 0 ? std::optional(world.trail(step, span)) : std::nullopt;
+        held = Estimate{now, held ? intersect(held->at(now, kEra.rates()), span) : span};
+        chain.advance({Baseline{1}, kEra, held}, /*doubted=*/false, 0ns, trail);
+      }
+      const DelayedSlot last = chain.slot();
+      if (!chain.hand_over(now)) continue;
+      ++handovers;
+      ASSERT_EQ(chain.slot().undelayed().estimate, held);
+      for (int later = step; later < step + 500; later += 7) {
+        const Span read = chain.slot().at(world.counter[later]);
+        ASSERT_LE(read.earliest, world.delayed(later)) << seed;
+        ASSERT_GE(read.latest, world.delayed(later)) << seed;
+        ASSERT_EQ(intersect(last.at(world.counter[later]).padded(10ns), read), read) << seed;
+      }
+    }
+  }
+  EXPECT_GT(handovers, 500);
+}
+
+TEST(Delay, AnEarlyRoundIsNotLostOnReaders) {
+  const auto width_after = [](std::initializer_list<Duration> syncs) {
+    SlotChain chain;
+    for (const Duration at : syncs) {
+      const Estimate perfect{LocalTime{at}, {ClusterTime{at}, ClusterTime{at}}};
+      chain.advance({Baseline{1}, kEra, perfect}, /*doubted=*/false);
+    }
+    while (chain.next_handover() != kNever) chain.hand_over(chain.next_handover());
+    return chain.slot().at(LocalTime{100ms + kDelay}).half_width();
+  };
+  EXPECT_GT(width_after({0ms}), 30us);
+  EXPECT_EQ(width_after({0ms, 100ms}), width_after({100ms}));
+}
+
 // The widest that a host with perfect syncs gets, without the margin.
 Duration widest_at(Duration poll) {
   DelayedSlot slot;

@@ -1,6 +1,7 @@
 #include "common/time/slot.h"
 
 #include <array>
+#include <ranges>
 #include <utility>
 
 namespace sc {
@@ -8,6 +9,10 @@ namespace {
 
 // What an estimate may gain from being aged in several steps, each rounded outward.
 constexpr Duration kRounding = 100ns;
+// By then every edge is spent, and all spans widen alike.
+constexpr Duration kLater = 2 * kDelay;
+// An edge that gains less is not worth waking the agent for.
+constexpr Duration kLeastGain = 5us;
 
 Duration width(const Span& span) { return span.latest - span.earliest; }
 
@@ -68,6 +73,24 @@ std::optional<SpanOnCourse> course_of(const std::optional<Trail>& trail, const S
   return goes;
 }
 
+// When the estimate's own edge becomes as good as the older one that the slot holds. It narrows for
+// longer than that one, so it stays as good.
+LocalTime handover_of(const Side& side, const DelayedSlot& slot, const Undelayed& held) {
+  const LocalTime as_of = slot.slot.estimate.as_of;
+  if (held.*side.age == 0ns) return kNever;
+  const Span later = slot.offered_at(as_of + kLater);
+  const Span read_later = slot.at(as_of + kLater);
+  // If the agent has let its other edge give way, the next slot needs this gain to pay for that.
+  if (intersect(later, read_later.padded(kRounding)) != later ||
+      !side.better(later.padded(kLeastGain), read_later))
+    return kNever;
+  const auto ages = std::views::iota(int64_t{0}, kLater / 1ms);
+  const auto overtaken = std::ranges::partition_point(ages, [&](int64_t ms) {
+    return side.better(held.delayed(ms * 1ms, ms * 1ms), slot.offered_at(as_of + ms * 1ms));
+  });
+  return as_of + (overtaken - ages.begin()) * 1ms;
+}
+
 }  // namespace
 
 bool reasonable(const Span& span) {
@@ -96,9 +119,6 @@ bool Slot::valid() const {
 
 DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last,
                             const std::optional<Trail>& trail) {
-  // By then every edge is spent, and all spans widen alike.
-  constexpr Duration kLater = 2 * kDelay;
-
   if (undelayed.era.id == 0) return {undelayed};
   const auto& [now, estimate, basis] = undelayed.estimate;
   const Rates rates = undelayed.era.rates();
@@ -166,12 +186,34 @@ void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised,
       span->latest += more;
   }
   slot_ = DelayedSlot::of(undelayed, doubted ? DelayedSlot{} : slot_, trail);
+  for (size_t n = 0; n < kSides.size(); ++n)
+    handovers_.at(n) = slot_.held ? handover_of(kSides.at(n), slot_, *slot_.held) : kNever;
+}
+
+bool SlotChain::hand_over(LocalTime now) {
+  if (now < next_handover() || !slot_.held) return false;
+  for (size_t n = 0; n < kSides.size(); ++n) {
+    if (now < handovers_.at(n)) continue;
+    const Side& side = kSides.at(n);
+    slot_.held->edges.*side.edge = slot_.estimate.*side.edge;
+    (*slot_.held).*side.age = 0ns;
+    handovers_.at(n) = kNever;
+  }
+  return true;
 }
 
 Slot DelayedSlot::undelayed() const {
   Slot plain = slot;
   if (held) plain.estimate.span = estimate;
   return plain;
+}
+
+Span DelayedSlot::offered_at(LocalTime counter) const {
+  if (!held) return at(counter);
+  Undelayed news = *held;
+  news.edges = estimate;
+  news.earliest_age = news.latest_age = counter - slot.estimate.as_of;
+  return news.delayed(0ns, 0ns);
 }
 
 Span DelayedSlot::at(LocalTime counter) const {

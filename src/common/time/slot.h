@@ -3,6 +3,7 @@
 // What an agent publishes, and the one function that turns it into a span at any later moment.
 // The library and the simulator both read through it.
 
+#include <array>
 #include <optional>
 
 #include "common/time/delay.h"
@@ -65,6 +66,8 @@ struct DelayedSlot {
   // The other way.
   Slot undelayed() const;
   Span at(LocalTime counter) const;  // without kReadMargin
+  // What the agent's estimate alone gives. SlotChain::hand_over may pass its edges on to readers.
+  Span offered_at(LocalTime counter) const;
 };
 
 // The slots of one scope, one after another.
@@ -80,8 +83,15 @@ class SlotChain {
                const std::optional<Trail>& trail = {});
   const DelayedSlot& slot() const { return slot_; }
 
+  // A slot has room for one narrowing edge on each side. If a sync comes early, the old edge is
+  // still the better one for a while, and stays. This is when the new one overtakes it, or kNever.
+  LocalTime next_handover() const { return std::min(handovers_[0], handovers_[1]); }
+  // Puts in the edges that are due. True if the slot has changed, and must be published again.
+  bool hand_over(LocalTime now);
+
  private:
   DelayedSlot slot_;
+  std::array<LocalTime, 2> handovers_{kNever, kNever};  // of the lower edge and the upper
   Duration raised_{};
 };
 

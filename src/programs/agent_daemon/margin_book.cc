@@ -10,6 +10,11 @@ constexpr size_t kMostSlots = 64;
 
 LocalTime start_of(const DelayedSlot& slot) { return slot.slot.estimate.as_of; }
 
+// No read has better edges, whether or not the estimate's have been handed over by then.
+Span best_read(const DelayedSlot& slot, LocalTime at) {
+  return intersect(slot.at(at), slot.offered_at(at));
+}
+
 }  // namespace
 
 MarginBook::MarginBook(PerScope<MarginList> lists, const PerScope<DelayedSlot>& slots,
@@ -66,7 +71,7 @@ Duration MarginBook::largest_error(const Reads& reads, const Estimate& answer) c
   for (const DelayedSlot& slot : reads.slots) {
     const Rates rates = slot.slot.era.rates();
     const LocalTime first = first_read(slot);
-    const Span read = slot.at(first).padded(kReadMargin);
+    const Span read = best_read(slot, first).padded(kReadMargin);
     const Span time = delayed(answer.at(first, rates), rates);
     error = std::max({error, read.earliest - time.earliest, time.latest - read.latest});
   }
@@ -104,7 +109,7 @@ std::optional<Duration> MarginBook::margin_until(LocalTime tested, const AgentRe
 
 bool MarginBook::was_readable(const Reads& reads) const {
   return std::ranges::any_of(reads.slots, [this](const DelayedSlot& slot) {
-    return slot.at(first_read(slot)).half_width() <= slot.slot.era.refuse;
+    return best_read(slot, first_read(slot)).half_width() <= slot.slot.era.refuse;
   });
 }
 
@@ -122,7 +127,7 @@ void MarginBook::list(Scope scope, LocalTime tested, Duration margin) {
   Span time = first.estimate.at(std::min(began, tested), rates).padded(kReadMargin);
   time.latest = std::max(time.earliest, slots.back().slot.estimate.at(tested, rates).latest);
   for (const DelayedSlot& slot : slots) {
-    if (start_of(slot) <= tested) time.latest = std::max(time.latest, slot.at(tested).earliest);
+    if (start_of(slot) <= tested) time.latest = std::max(time.latest, best_read(slot, tested).earliest);
   }
   time.earliest -= margin;  // as far as a jump back may have put a stamp
   lists_[scope].raise(time, margin);
