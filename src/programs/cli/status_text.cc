@@ -13,6 +13,17 @@
 namespace sc::cli {
 namespace {
 
+std::string arrivals_text(const ClusterView& view) {
+  std::vector<std::string> others;
+  for (const Member& member : view.roster.members) {
+    const ServerStatus* status = view.status_of(member.id());
+    if (status != nullptr && !status->knows_wall_rate) others.push_back(member.name);
+  }
+  if (others.empty()) return "dated by the kernel's rate";
+  if (others.size() == view.statuses.size()) return "dated with room for any slew";
+  return fmt::format("dated with room for any slew on {}", fmt::join(others, ", "));
+}
+
 std::string summary_text(const ClusterView& view, const Census& census) {
   const Member* steerer = view.steerer();
   std::vector<Row> rows{
@@ -36,6 +47,7 @@ std::string summary_text(const ClusterView& view, const Census& census) {
     rows.push_back({"commit wait", waits + " while nothing fails; see `status --commit-waits`"});
   if (const std::string rates = fleet_rates_text(view, census); !rates.empty())
     rows.push_back({"oscillators", rates});
+  rows.push_back({"arrivals", arrivals_text(view)});
   if (const UtcSummary utc = summarize_utc(view); !utc.references.empty()) {
     rows.push_back({"UTC", utc.offset ? "cluster time " + offset_text(*utc.offset) : "UNKNOWN"});
   }

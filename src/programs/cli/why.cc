@@ -73,6 +73,7 @@ Json why_json(const HostState& state, const HostStates& all) {
           {"scopes", mapped(all, scope_json)},
           {"utc", utc_json(state)},
           {"oscillator", oscillator_json(state.report.oscillator)},
+          {"knows_wall_rate", state.report.knows_wall_rate},
           {"age_ns", ns_or_null(state.age)},
           {"poll_ns", state.report.poll.count()},
           {"other_site", state.report.other_site != 0},
@@ -111,6 +112,8 @@ std::string summary_text(const HostState& state) {
     if (rate.to_wall.measured() && rate.to_wall.on_scale())
       rows.back().back() += fmt::format(", and {} against its wall clock", rate_text(rate.to_wall));
   }
+  rows.push_back({"arrivals", state.report.knows_wall_rate ? "dated by the kernel's rate"
+                                                           : "dated with room for any slew"});
   if (state.report.other_site != 0) rows.push_back({"note", "its time comes from another site"});
   for (const std::string& warning : state.warnings()) rows.push_back({"WARNING", warning});
   if (!state.doubts.windows.empty()) {

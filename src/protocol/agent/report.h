@@ -174,12 +174,13 @@ struct AgentReport {
   std::optional<LocalTime> tested;
   PerScope<std::optional<SpanTest>> tests;  // the last in each scope; not on the page
   PerScope<std::optional<Reboot>> reboots;  // its daemon fills these in
+  bool knows_wall_rate = false;             // and this, which is as in ServerStatus
 
   Duration expected_in(Scope scope) const { return expected.value_or(kPromisedInEachScope)[scope]; }
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
           sources, version, keys,
-          later(untested, doubt.opposite, expected, oscillator, tested, reboots));
+          later(untested, doubt.opposite, expected, oscillator, tested, reboots, knows_wall_rate));
   }
 };
 

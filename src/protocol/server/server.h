@@ -35,6 +35,7 @@ class Server {
   // The responders' count so far.
   void set_old_key_reads(uint64_t count);
   void set_slowest_poll(Duration poll);
+  void set_knows_wall_rate(bool knows);  // only for its status
   void set_keys(const ServerKeys& keys);
   void set_seeds(std::vector<Address> seeds);
 

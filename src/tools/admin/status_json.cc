@@ -52,6 +52,7 @@ Json server_json(const ClusterView& view, const Member& member) {
   json["frames_committed"] = status->frames_committed;
   json["clock_faults"] = status->clock_faults;
   json["oscillator"] = oscillator_json(status->oscillator);
+  json["knows_wall_rate"] = status->knows_wall_rate;
   json["alarms"] = status->alarms;
   json["rejected_packets"] = status->rejected_packets;
   return json;
