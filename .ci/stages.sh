@@ -85,9 +85,11 @@ from_conda() { [[ -d $tools/$1/bin ]] || micromamba create -y -q -p "$tools/$1" 
 # guest_machine: the parts of the cases' emulated machine, under one root. Installing the kernel
 # would make this machine boot it.
 guest_machine() {
-  local tools=$tools/guest part
-  [[ -d $tools/boot ]] ||
-    unpack "$(apt-cache depends linux-image-cloud-amd64 | awk '/Depends:/ { print $2; exit }')"
+  local tools=$tools/guest part kernel
+  for kernel in 6.1:linux-image-cloud-amd64 6.12:linux-image-6.12-cloud-amd64; do
+    compgen -G "$tools/boot/vmlinuz-${kernel%:*}.*" >/dev/null ||
+      unpack "$(apt-cache depends "${kernel#*:}" | awk '/Depends:/ { print $2; exit }')"
+  done
   unpack busybox-static
   for part in bin/qemu-system-x86_64 share/qemu share/seabios; do
     mkdir -p "$tools/usr/${part%/*}" && ln -sfn "/usr/$part" "$tools/usr/$part"

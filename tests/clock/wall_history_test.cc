@@ -4,9 +4,11 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
 #include <vector>
 
 #include "common/base/random.h"
+#include "platform/clock/shared_samples.h"
 
 namespace sc {
 namespace {
@@ -18,7 +20,10 @@ class Model {
     Duration stamp;
   };
 
+  explicit Model(bool shows_lines = false) : shows_lines_(shows_lines) {}
+
   void pass(Duration time, int64_t slew_ppm) {
+    if (std::exchange(slew_ppm_, slew_ppm) != slew_ppm) tick();
     counter_ += time;
     fine_wall_ += __int128_t{time.count()} * (1'000'000 + slew_ppm);
   }
@@ -26,19 +31,33 @@ class Model {
     fine_wall_ += __int128_t{by.count()} * 1'000'000;
     steps_ += by.count();
   }
-  void sample(WallHistory& history) {
-    const Duration before = counter_;
-    pass(30ns, 0);
-    const Duration wall = packet().stamp;
-    pass(30ns, 0);
-    history.add({wall, before, counter_, steps_});
+  void tick() {
+    line_ = {.count = line_.count + WallLine::kNext,
+             .wall = packet().stamp,
+             .counter = counter_,
+             .counter_per_wall = 1e6 / (1e6 + static_cast<double>(slew_ppm_))};
   }
+  WallSample sample() {
+    const Duration before = counter_;
+    pass(30ns, slew_ppm_);
+    const Duration wall = packet().stamp;
+    pass(30ns, slew_ppm_);
+    return {.wall = wall,
+            .before = before,
+            .after = counter_,
+            .steps = steps_,
+            .line = shows_lines_ ? std::optional(line_) : std::nullopt};
+  }
+  void sample(WallHistory& history) { history.add(sample()); }
   Packet packet() const { return {counter_, Duration{fine_wall_ / 1'000'000}}; }
 
  private:
   Duration counter_ = 5s;
   __int128_t fine_wall_ = __int128_t{1'800'000'000'000'000'000} * 1'000'000;
   int64_t steps_ = 0;
+  bool shows_lines_;
+  int64_t slew_ppm_ = 0;
+  WallLine line_{.count = UINT32_MAX - 99};
 };
 
 Duration any_length(Random& random) {
@@ -57,9 +76,9 @@ void disturb(Model& model, Random& random, std::vector<Model::Packet>& packets) 
 
 TEST(WallHistory, NoStepOrSlewMakesAStampTooGood) {
   int placed = 0;
-  for (uint64_t seed = 0; seed < 900; ++seed) {
+  for (uint64_t seed = 0; seed < 1800; ++seed) {
     Random random(seed);
-    Model model;
+    Model model(/*shows_lines=*/seed >= 900);
     WallHistory history;
     std::vector<Model::Packet> waiting;
     for (int round = 0; round < 400; ++round) {
@@ -93,6 +112,52 @@ TEST(WallHistory, AWaitInAQueueCostsAThirdOfTheWayToTheNearerSampleAtMost) {
   EXPECT_LT(loss(100ms, 20us, 20), 4100ns);
   EXPECT_LT(loss(100us, 8ms, 83'333), 50us);
   EXPECT_LT(loss(100us, 8ms, -83'333), 50us);
+}
+
+// As `loss`, on a kernel that shows its lines, and with this many ticks during the wait.
+Duration loss_across(int ticks) {
+  Model model(/*shows_lines=*/true);
+  WallHistory history;
+  model.pass(1ms, 20);
+  model.sample(history);
+  model.pass(300us, 20);
+  const Model::Packet packet = model.packet();
+  for (int tick = 0; tick < ticks; ++tick) model.tick();
+  model.pass(3ms, 20);
+  model.sample(history);
+  return history.no_earlier(packet.stamp) - packet.counter;
+}
+
+TEST(WallHistory, AWaitCostsNothingUnlessALineWentUnseen) {
+  EXPECT_LT(loss_across(0), 50ns);
+  EXPECT_LT(loss_across(1), 50ns);
+  EXPECT_GT(loss_across(2), 100us);
+}
+
+TEST(SharedSamples, AThreadThatSleptBorrowsTheLinesOfAnotherOnTheSameOscillator) {
+  for (const OscillatorId other : {1, 2}) {
+    Model model(/*shows_lines=*/true);
+    SharedSamples shared;
+    WallHistory busy;
+    WallHistory sleepy;
+    const auto sample = [&](WallHistory& history, OscillatorId oscillator) {
+      const WallSample own = model.sample();
+      shared.exchange(own, oscillator, history);
+      history.add(own);
+    };
+    sample(sleepy, 1);
+    for (int tick = 0; tick < 10; ++tick) {
+      model.tick();
+      model.pass(4ms, 0);
+      sample(busy, other);
+    }
+    model.pass(1ms, 0);
+    const Model::Packet packet = model.packet();
+    model.pass(1ms, 0);
+    sample(sleepy, 1);
+    EXPECT_GE(sleepy.no_earlier(packet.stamp), packet.counter);
+    EXPECT_EQ(sleepy.no_earlier(packet.stamp) < packet.counter + 50ns, other == 1);
+  }
 }
 
 TEST(WallHistory, TheSampleAfterASendCountsHoweverSoonTheReplyComes) {
@@ -135,8 +200,9 @@ TEST(WallHistory, SamplesThatMayHideAStepPlaceNoStamp) {
 }
 
 TEST(WallHistory, SlewsThatCancelOutBetweenTwoSamplesMakeNoStampTooGood) {
-  for (const int64_t ppm : {-100'000, 100'000}) {
-    Model model;
+  for (const auto& [ppm, shows_lines] :
+       {std::pair{-100'000, false}, {100'000, false}, {-100'000, true}, {100'000, true}}) {
+    Model model(shows_lines);
     WallHistory history;
     model.sample(history);
     model.pass(1ms, ppm);

@@ -12,12 +12,13 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NoReturn
 
 ROOT = Path.cwd()
-GUEST_ROOT = Path(os.environ["GUEST_ROOT"])  # has Debian's kernel, busybox and QEMU
-PROGRAMS = ("spanclock", "spanclock-agent", "spanclock-server")
+GUEST_ROOT = Path(os.environ["GUEST_ROOT"])  # has two of Debian's kernels, busybox and QEMU
+PROGRAMS = [ROOT / f"build/bin/spanclock{kind}" for kind in ("", "-agent", "-server")]
 
 # `cluster [LINE]` ends the last cluster and founds another, with that line in agent.toml. It sets
 # $agent, $s1 and $servers to process ids. emulated.c describes `guest`.
@@ -51,12 +52,20 @@ def give_up(why: str) -> NoReturn:
     sys.exit(2)
 
 
-def pack(folder: Path, script: str) -> Path:
+def kernels() -> list[Path]:
+    """The oldest comes first."""
+    found = sorted(GUEST_ROOT.glob("boot/vmlinuz-*"))
+    if not found:
+        give_up(f"no kernel in {GUEST_ROOT}; run .ci/run case_tools")
+    return found
+
+
+def pack(folder: Path, script: str, programs: Sequence[Path]) -> Path:
     image = folder / "image"
     for name in ("bin", "proc", "sys", "dev", "run"):
         (image / name).mkdir(parents=True)
-    for name in PROGRAMS:
-        subprocess.run(["strip", "-o", image / "bin" / name, ROOT / "build/bin" / name], check=True)
+    for program in programs:
+        subprocess.run(["strip", "-o", image / "bin" / program.name, program], check=True)
     subprocess.run(
         ["cc", "-O2", f"-I{ROOT}/include", Path(__file__).with_suffix(".c"), f"-L{ROOT}/build/lib",
          "-lspanclock", f"-Wl,-rpath,{ROOT}/build/lib", "-o", image / "bin/guest"], check=True)
@@ -83,11 +92,9 @@ def wake_from_suspends(monitor: socket.socket) -> None:
             monitor.sendall(b'{"execute": "system_wakeup"}')
 
 
-def play(script: str) -> dict[str, list[int]]:
+def play(script: str, kernel: Path | None = None,
+         programs: Sequence[Path] = PROGRAMS) -> dict[str, list[int]]:
     """Gives the numbers of each `say NAME "NUMBERS"` in the script."""
-    kernel = max(GUEST_ROOT.glob("boot/vmlinuz-*"), default=None)
-    if not kernel:
-        give_up(f"no kernel in {GUEST_ROOT}; run .ci/run case_tools")
     with tempfile.TemporaryDirectory() as name, socket.socket(socket.AF_UNIX) as listener:
         folder = Path(name)
         listener.bind(f"{folder}/qmp")
@@ -97,7 +104,7 @@ def play(script: str) -> dict[str, list[int]]:
             GUEST_ROOT / "usr/bin/qemu-system-x86_64", "-accel", "tcg", "-cpu", "max", "-m", "256",
             "-icount", "shift=0,sleep=off", "-nodefaults", "-display", "none", "-no-reboot",
             "-serial", f"file:{folder}/console", "-qmp", f"unix:{folder}/qmp",
-            "-kernel", kernel, "-initrd", pack(folder, script),
+            "-kernel", kernel or kernels()[0], "-initrd", pack(folder, script, programs),
             "-append", "console=ttyS0 quiet panic=-1 mitigations=off spanclock_guest=1",
         ]):
             wake_from_suspends(listener.accept()[0])

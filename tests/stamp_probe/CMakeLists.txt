@@ -1,0 +1,3 @@
+# For tests/cases/steps/kernels_slews_misplace_no_stamp.py.
+add_executable(stamp_probe main.cc)
+target_link_libraries(stamp_probe PRIVATE spanclock_clock Threads::Threads)
