@@ -157,8 +157,8 @@ int poll_once(std::span<pollfd> fds, Duration end, const sigset_t* mask) {
     Wire* wire = wire_of(entry);
     if (wire == nullptr || ((entry.revents & POLLIN) != 0 && !take_from_kernel(entry.fd, *wire)))
       continue;
-    entry.revents = static_cast<short>((entry.revents & ~POLLIN) |
-                                       (next_arrival(wire) <= wall() ? POLLIN : 0));
+    entry.revents =
+        static_cast<short>((entry.revents & ~POLLIN) | (next_arrival(wire) <= wall() ? POLLIN : 0));
   }
   return static_cast<int>(
       std::ranges::count_if(fds, [](const pollfd& entry) { return entry.revents != 0; }));

@@ -15,7 +15,7 @@ enum class Work : uint8_t { relay, host_relay, lab, servers, stampers, agents };
 
 // What a scenario asks of the lab beyond the usual. All but a crowd take cores from the agents.
 struct Demands {
-  bool relays_lans = false;  // every host's packets pass the relay
+  bool relays_lans = false;          // every host's packets pass the relay
   bool delays_at_endpoints = false;  // a server wakes twice for each request
   bool stamps_in_scopes = false;
   bool crowd = false;        // it needs every core for agents and servers

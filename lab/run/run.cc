@@ -79,9 +79,9 @@ Result<Lans> choose_lans(const Scenario& scenario, const RunOptions& options) {
     return fail("only the relay can play {}; leave out --lans", *obstacle);
   size_t hosts = 0;
   for (const Site& site : scenario.sites) hosts += site.hosts;
-  const bool suit = hosts > kMostRelayedHosts && !obstacle &&
-                    (options.hosts_per_process == 1 ||
-                     fitting_hosts_per_process(hosts, usable_cores()) == 1);
+  const bool suit =
+      hosts > kMostRelayedHosts && !obstacle &&
+      (options.hosts_per_process == 1 || fitting_hosts_per_process(hosts, usable_cores()) == 1);
   return options.lans.value_or(suit ? Lans::endpoints : Lans::relay);
 }
 
@@ -221,7 +221,8 @@ class Run : private Audience {
     if (done) done = await([this] { return unready(); });
     // A large crowd's start fills this machine, and so does one on slow networks. Servers then
     // slow their hosts, which hear that it is over only when they next ask.
-    if (testbed_.placement().divided() && (crowd_ || relays_a_lan(testbed_.scenario(), Lans::relay))) {
+    if (testbed_.placement().divided() &&
+        (crowd_ || relays_a_lan(testbed_.scenario(), Lans::relay))) {
       for (const Duration due = true_now() + 3 * kLongestSilence; done && true_now() < due;)
         done = take_turn(due - true_now());
     }

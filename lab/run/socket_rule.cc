@@ -129,7 +129,8 @@ bool SocketRule::same_filter(const SocketRule& other) const {
          std::tie(other.peers, other.deaf, other.drops_marked, other.loss);
 }
 
-std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& situation, Lans lans) {
+std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& situation,
+                                     Lans lans) {
   // Receivers look for the mark from the start, so that a fault needs to change only its target.
   const bool hosts_may_mark = isolates_any(
       scenario, [](const Fault& fault) { return fault.target.kind == Target::Kind::hosts; });
@@ -199,7 +200,7 @@ Result<std::vector<BorrowedSocket>> borrow_sockets(pid_t child) {
           "container must allow it: in Docker, with --cap-add SYS_PTRACE)",
           last_error());
     }
-    struct stat status{};
+    struct stat status {};
     const auto node = node_of_socket(fd.get());
     if (node && fstat(fd.get(), &status) == 0) {
       sockets.push_back({std::move(fd), *node, status.st_ino});

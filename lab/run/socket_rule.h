@@ -36,7 +36,8 @@ struct SocketRule {
 };
 
 // One for each node. Traffic that passes the relay is left to it.
-std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& situation, Lans lans = Lans::relay);
+std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& situation,
+                                     Lans lans = Lans::relay);
 
 // Changes a socket that is under the rule `before`.
 Result<> apply_rule(int socket, const SocketRule& before, const SocketRule& rule);

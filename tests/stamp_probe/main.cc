@@ -1,4 +1,5 @@
-// Runs inside the machine of tests/cases/kit/emulated.py and nowhere else, since it slews the clock.
+// Runs inside the machine of tests/cases/kit/emulated.py and nowhere else, since it slews the
+// clock.
 //   stamp_probe PACKETS SLEW_PPM CLOCK_SOURCE...
 // It sends packets to itself and lets them wait. Meanwhile it slews the wall clock by up to that
 // much either way, and changes between those clock sources. It prints how many packets it dated,
@@ -30,7 +31,8 @@ class Probe {
   void try_packet() {
     // Opposite slews of the same length leave no trace in the samples around them.
     const int64_t ppm = random_.below(2) == 0 ? slew_ppm_ : -slew_ppm_;
-    const Duration length = 500us + Duration{random_.below(random_.below(4) == 0 ? 9'000'000 : 1'000'000)};
+    const Duration length =
+        500us + Duration{random_.below(random_.below(4) == 0 ? 9'000'000 : 1'000'000)};
     const Instant began = clock_.read().instant;
     maybe_slew(ppm);
     pass(length);
@@ -86,8 +88,7 @@ class Probe {
 
 int run(const std::vector<std::string>& words) {
   const std::string boot = read_file("/proc/cmdline").value();
-  if (words.size() < 3 || boot.find("spanclock_guest=1") == std::string::npos)
-    return 2;
+  if (words.size() < 3 || boot.find("spanclock_guest=1") == std::string::npos) return 2;
   Probe probe(parse_number<int64_t>(words[1]).value(), {words.begin() + 2, words.end()});
   for (auto left = parse_number<int64_t>(words[0]).value(); left > 0; --left) probe.try_packet();
   probe.print();

@@ -33,10 +33,10 @@ std::optional<Span> aged_to(const Slot& next, const DelayedSlot& last) {
 // The lower edge or the upper one.
 struct Side {
   int inward = 0;
-  ClusterTime Span::* edge = nullptr;
-  Duration Undelayed::* age = nullptr;
-  Scale RateRange::* rate = nullptr;
-  int32_t Course::* lasts = nullptr;
+  ClusterTime Span::*edge = nullptr;
+  Duration Undelayed::*age = nullptr;
+  Scale RateRange::*rate = nullptr;
+  int32_t Course::*lasts = nullptr;
 
   bool better(const Span& a, const Span& b) const { return inward * (a.*edge - b.*edge) > 0ns; }
   void follow(const SpanOnCourse& from, DelayedSlot& slot) const {

@@ -1,13 +1,16 @@
 #include "platform/clock/machine.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cstdlib>
 
 #include "common/base/number.h"
 #include "platform/clock/mapping.h"
+#include "platform/os/fd.h"
 #include "platform/os/files.h"
 
 namespace sc {
@@ -16,6 +19,8 @@ namespace {
 // Reads that should be simultaneous are repeated until they fit in this, or this often.
 constexpr Duration kTight = 1us;
 constexpr int kTries = 16;
+constexpr const char* kClockSource =
+    "/sys/devices/system/clocksource/clocksource0/current_clocksource";
 constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
 
 template <class T>
@@ -123,8 +128,11 @@ bool counter_is_cycles() {
   static std::atomic<bool> answer = false;
   static std::atomic<Duration> expiry = Duration::min();
   if (const Duration now = system_clock(CLOCK_MONOTONIC_COARSE); now >= expiry.load()) {
-    answer =
-        read_file("/sys/devices/system/clocksource/clocksource0/current_clocksource") == "tsc\n";
+    // Finding the file costs three times as much as reading it.
+    static const Fd file(open(kClockSource, O_RDONLY | O_CLOEXEC));
+    std::array<char, 8> name{};
+    answer = pread(file.get(), name.data(), name.size() - 1, 0) > 0 &&
+             std::string_view(name.data()) == "tsc\n";
     expiry = now + 1s;
   }
   return answer;
@@ -133,7 +141,7 @@ bool counter_is_cycles() {
 Result<Machine> Machine::identify() {
   const uint64_t boot = TRY(boot_id());
   const std::string offsets = TRY(namespace_offsets());
-  struct statfs filesystem{};
+  struct statfs filesystem {};
   const bool hidden = statfs(kBootId, &filesystem) == 0 && filesystem.f_type != PROC_SUPER_MAGIC;
   return Machine{boot, namespace_offset(offsets, "monotonic"),
                  namespace_offset(offsets, "boottime"), hidden};

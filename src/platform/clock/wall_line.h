@@ -3,9 +3,10 @@
 // The rate at which the kernel runs the wall clock, and a count of its changes.
 //
 // The kernel computes the wall clock from the counter by a straight line, which it replaces at each
-// tick and at each change of rate. It shows the line to the vDSO in a read-only page, beside a count
-// of the lines so far. That page's layout is private to the kernel. So the fields are searched for,
-// and each look at them counts only if they give what clock_gettime gives at that moment.
+// tick and at each change of rate. It shows the line to the vDSO in a read-only page, beside a
+// count of the lines so far. That page's layout is private to the kernel. So the fields are
+// searched for, and each look at them counts only if they give what clock_gettime gives at that
+// moment.
 
 #include <atomic>
 #include <cstdint>

@@ -127,7 +127,8 @@ void MarginBook::list(Scope scope, LocalTime tested, Duration margin) {
   Span time = first.estimate.at(std::min(began, tested), rates).padded(kReadMargin);
   time.latest = std::max(time.earliest, slots.back().slot.estimate.at(tested, rates).latest);
   for (const DelayedSlot& slot : slots) {
-    if (start_of(slot) <= tested) time.latest = std::max(time.latest, best_read(slot, tested).earliest);
+    if (start_of(slot) <= tested)
+      time.latest = std::max(time.latest, best_read(slot, tested).earliest);
   }
   time.earliest -= margin;  // as far as a jump back may have put a stamp
   lists_[scope].raise(time, margin);

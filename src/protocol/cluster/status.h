@@ -109,11 +109,12 @@ struct ServerStatus {
   bool knows_wall_rate = false;  // so its packets' stamps lose nothing by a short wait
 
   void fields(auto& visit) {
-    visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
-          distances, retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets,
-          version, feature_level, keys,
-          later(utc, history, old_key_read_ago, unheard, slowest_poll, lead, creditable,
-                drops_large_to, verdicts, steering, oscillator, local_trip, skews, knows_wall_rate));
+    visit(
+        id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors, distances,
+        retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets, version,
+        feature_level, keys,
+        later(utc, history, old_key_read_ago, unheard, slowest_poll, lead, creditable,
+              drops_large_to, verdicts, steering, oscillator, local_trip, skews, knows_wall_rate));
   }
 };
 
