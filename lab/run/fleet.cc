@@ -35,7 +35,7 @@ std::string last_line(const FilePath& log) {
 }  // namespace
 
 uint32_t fitting_hosts_per_process(size_t hosts, unsigned cores) {
-  struct sysinfo machine {};
+  struct sysinfo machine{};
   sysinfo(&machine);
   rlimit own{};
   getrlimit(RLIMIT_NPROC, &own);

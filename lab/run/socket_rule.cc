@@ -200,7 +200,7 @@ Result<std::vector<BorrowedSocket>> borrow_sockets(pid_t child) {
           "container must allow it: in Docker, with --cap-add SYS_PTRACE)",
           last_error());
     }
-    struct stat status {};
+    struct stat status{};
     const auto node = node_of_socket(fd.get());
     if (node && fstat(fd.get(), &status) == 0) {
       sockets.push_back({std::move(fd), *node, status.st_ino});

@@ -26,10 +26,10 @@ class FakePage : public testing::Test {
   }
   void put_record(size_t at, uint32_t count, uint32_t mult, size_t clock, Duration start) {
     put(at, count);
-    put(at + 32, mult);
-    put(at + 36, kShift);
-    put<uint64_t>(at + 40 + 16 * clock, start / 1s);
-    put<uint64_t>(at + 48 + 16 * clock, (start % 1s).count() << kShift);
+    put(at + rate_at, mult);
+    put(at + rate_at + 4, kShift);
+    put<uint64_t>(at + rate_at + 8 + 16 * clock, start / 1s);
+    put<uint64_t>(at + rate_at + 16 + 16 * clock, (start % 1s).count() << kShift);
   }
   // The wall clock runs a tenth fast, and the clocks are read 1 ms after the line begins.
   void publish(uint32_t count) {
@@ -40,6 +40,7 @@ class FakePage : public testing::Test {
     return page.during([this] { return readings; });
   }
 
+  size_t rate_at = 32;
   alignas(8) std::array<char, LinePage::kSize> bytes{};
   LinePage page{bytes.data()};
   ClockReadings readings{.before = 50s + 5ms,
@@ -61,6 +62,14 @@ TEST_F(FakePage, ALineCountsOnlyWhileItGivesWhatTheClocksGive) {
     readings = right;
     EXPECT_TRUE(look());
   }
+}
+
+// A record with the rate at 24 is also one that begins 8 bytes earlier, with the rate at 32.
+TEST_F(FakePage, TheCountIsFoundInTheOlderLayoutToo) {
+  bytes = {};
+  rate_at = 24;
+  publish(14);
+  EXPECT_EQ(look().value_or(WallLine{}).count, 14);
 }
 
 TEST_F(FakePage, ALineThatIsReplacedDuringTheReadingsDoesNotCount) {
@@ -91,6 +100,7 @@ TEST_F(FakePage, NoiseGivesNoLineAndTheSearchGoesOn) {
     readings.before += 1s;
     readings.after += 1s;
   }
+  bytes = {};
   publish(20);
   EXPECT_TRUE(look());
 }

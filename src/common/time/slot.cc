@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kRounding = 100ns;
 // By then every edge is spent, and all spans widen alike.
 constexpr Duration kLater = 2 * kDelay;
-// An edge that gains less is not worth waking the agent for.
-constexpr Duration kLeastGain = 5us;
+// An edge that gains less than this part of a span's width is not worth waking the agent for.
+constexpr int kLeastGainOneIn = 50;
 
 Duration width(const Span& span) { return span.latest - span.earliest; }
 
@@ -33,10 +33,10 @@ std::optional<Span> aged_to(const Slot& next, const DelayedSlot& last) {
 // The lower edge or the upper one.
 struct Side {
   int inward = 0;
-  ClusterTime Span::*edge = nullptr;
-  Duration Undelayed::*age = nullptr;
-  Scale RateRange::*rate = nullptr;
-  int32_t Course::*lasts = nullptr;
+  ClusterTime Span::* edge = nullptr;
+  Duration Undelayed::* age = nullptr;
+  Scale RateRange::* rate = nullptr;
+  int32_t Course::* lasts = nullptr;
 
   bool better(const Span& a, const Span& b) const { return inward * (a.*edge - b.*edge) > 0ns; }
   void follow(const SpanOnCourse& from, DelayedSlot& slot) const {
@@ -82,7 +82,7 @@ LocalTime handover_of(const Side& side, const DelayedSlot& slot, const Undelayed
   const Span read_later = slot.at(as_of + kLater);
   // If the agent has let its other edge give way, the next slot needs this gain to pay for that.
   if (intersect(later, read_later.padded(kRounding)) != later ||
-      !side.better(later.padded(kLeastGain), read_later))
+      !side.better(later.padded(width(read_later) / kLeastGainOneIn), read_later))
     return kNever;
   const auto ages = std::views::iota(int64_t{0}, kLater / 1ms);
   const auto overtaken = std::ranges::partition_point(ages, [&](int64_t ms) {

@@ -141,7 +141,7 @@ bool counter_is_cycles() {
 Result<Machine> Machine::identify() {
   const uint64_t boot = TRY(boot_id());
   const std::string offsets = TRY(namespace_offsets());
-  struct statfs filesystem {};
+  struct statfs filesystem{};
   const bool hidden = statfs(kBootId, &filesystem) == 0 && filesystem.f_type != PROC_SUPER_MAGIC;
   return Machine{boot, namespace_offset(offsets, "monotonic"),
                  namespace_offset(offsets, "boottime"), hidden};

@@ -17,7 +17,7 @@ void SharedSamples::exchange(const WallSample& own, OscillatorId oscillator, Wal
   if (last.oscillator == oscillator &&
       (last.sample.line == own.line || last.sample.after >= own.before))
     return;
-  std::shift_left(taken_.begin(), taken_.end(), 1);
+  std::ranges::rotate(taken_, taken_.begin() + 1);
   taken_.back() = {oscillator, own};
 }
 

@@ -96,17 +96,21 @@ std::optional<WallLine> LinePage::proved(const Layout& layout,
   return miscounts_ ? std::nullopt : line;
 }
 
-void LinePage::search(const std::function<ClockReadings()>& read) {
-  const auto seconds = static_cast<uint64_t>(read().coarse_wall / 1s);
+// No reading shows which field is the count. It is the first that both records have in common, and
+// that isn't 0. They may differ while the kernel writes, and then a later field would pass for it.
+void LinePage::search(Duration coarse_wall) {
+  const auto seconds = static_cast<uint64_t>(coarse_wall / 1s);
   for (uint16_t wall = 0; wall + 2 * kLongestRecord <= kSize; wall += 8) {
     for (const uint32_t rate : kRateOffsets) {
-      if (field<uint64_t>(wall + rate + kStartAfterRate) - seconds > 1) continue;
+      const auto count = field<uint32_t>(wall);
+      if (count == 0 || field<uint64_t>(wall + rate + kStartAfterRate) - seconds > 1) continue;
       for (uint16_t counter = wall + 8; counter <= wall + kLongestRecord; counter += 8) {
         const Layout layout{wall, counter, rate};
-        if (!line_at(layout) || !proved(layout, read)) continue;
+        if (field<uint32_t>(counter) != count || !line_at(layout)) continue;
         layout_ = layout;
         return;
       }
+      if (count % WallLine::kNext != 0 || field<uint32_t>(wall) != count) return;
     }
   }
 }
@@ -117,8 +121,9 @@ std::optional<WallLine> LinePage::during(const std::function<ClockReadings()>& r
     return layout.rate != 0 ? proved(layout, read) : std::nullopt;
   };
   if (const auto line = look()) return line;
-  const Duration now = read().after;
-  if (page_ != nullptr && searched_.exchange(now) / 1s != now / 1s) search(read);
+  const ClockReadings now = read();
+  if (page_ != nullptr && searched_.exchange(now.after) / 1s != now.after / 1s)
+    search(now.coarse_wall);
   return look();  // the first may have met a tick
 }
 

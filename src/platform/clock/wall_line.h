@@ -64,7 +64,7 @@ class LinePage {
   T field(size_t offset) const;
   std::optional<WallLine> line_at(const Layout& layout) const;
   std::optional<WallLine> proved(const Layout& layout, const std::function<ClockReadings()>& read);
-  void search(const std::function<ClockReadings()>& read);
+  void search(Duration coarse_wall);
 
   const char* page_;
   std::atomic<Layout> layout_{Layout{}};

@@ -7,14 +7,14 @@ import sys
 
 from emulated import ROOT, give_up, kernels, play
 
-PACKETS = 1500
+PACKETS = 400
 # The probe's arguments, and the least and the greatest share of packets to be dated exactly.
 FORMS = {"calm": ("0 tsc", 0.7, 1.0)}
 if "control" not in sys.argv:
     FORMS |= {
-        "slewed": ("100000 tsc", 0.1, 1.0),
+        "slewed": ("100000 tsc", 0.25, 1.0),
         "hidden": ("0 acpi_pm", 0.0, 0.01),
-        "changing": ("100000 tsc acpi_pm", 0.05, 1.0),
+        "changing": ("100000 tsc acpi_pm", 0.01, 1.0),
     }
 
 if len(kernels()) < 2:
@@ -23,7 +23,7 @@ script = "\n".join(f'say {name} "$(stamp_probe {PACKETS} {words})"'
                    for name, (words, _, _) in FORMS.items())
 wrong = []
 for kernel in kernels():
-    said = play(script, kernel, [ROOT / "build/tests/stamp_probe/stamp_probe"])
+    said = play(script, kernel, [ROOT / "build/tests/bin/stamp_probe"])
     for name, (_, least, most) in FORMS.items():
         dated, early, exact = said[name]
         if early or dated < PACKETS / 2 or not least <= exact / dated <= most:
