@@ -1,0 +1,57 @@
+# Dating packets by the kernel's line
+
+**The problem.** Since 0.6.0, a [packet's stamp](packet-stamps.md) allows for the kernel's fastest slew, and loses up to a third of its distance from a sample of the wall clock.
+One site went from 51 / 101 µs (median / headline) to 77 / 136, and Harrowgate's headline from 4.25 ms to 4.5. We wanted that back with no new assumption.
+
+## What was built
+
+1. **Samples close to each packet** (the study's patch 2). The agent samples after sending, and lets replies wake it. The history used to thin out its newest sample, which was just that one, so it now thins the older ones.
+2. **The kernel's line** (the study's patch 1). The vDSO's page has the wall clock's line and a count of lines. If two samples have seen every line between them, the stamp is on one of the two.
+3. **Shared samples.** A server's control thread sleeps for many ticks, so its own samples never adjoin. It borrows the reply threads'.
+
+The study proved the page's layout once, against the TSC. Here each look is proved, and against `clock_gettime` alone: the wall clock's record and the counter's record together map one clock to the other.
+That needs no cycle counter, so it should also hold on kvm-clock and arm64, which we could not try. The line must begin at the coarse clock's reading. Otherwise a stale line, left behind by a change of clock source, could pass whenever the wall clock happened to cross it.
+
+**A wrong guess.** We took it that readings which agree prove the whole layout. They say nothing of the count. Linux 6.1 has one word fewer than 6.12, so its record also fits the newer layout eight bytes earlier, and the search took padding for the count.
+Nothing was dated early, since lines must be equal or their counts two apart. But only 38% of calm packets were exact there, against 83% on 6.12. Only the second emulated kernel showed it.
+The count is now the first field that the two records share and that isn't 0.
+
+| 400 packets on each emulated kernel: dated early / exactly | 6.1 | 6.12 |
+| --- | --- | --- |
+| calm | 0 / 336 | 0 / 339 |
+| slews of 10% either way | 0 / 158 | 0 / 161 |
+| on `acpi_pm` | 0 / 0 | 0 / 0 |
+| slews, and changes between that and the TSC | 0 / 106 | 0 / 102 |
+
+## Each change by itself
+
+Real processes on 32 quiet virtual cores (AMD EPYC), three runs in turn, with a new seed for each round. The steerer is killed during a storm.
+All rows but the first have [the handover of edges](handing-over-an-edge.md), which leaves the cluster's scope as it was in the simulator.
+
+| one site, 5,000 hosts, 10 s; µs | cluster: median | headline | site: median | headline | servers' CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| 11d91b88 | 80, 78, 74 | 131, 137, 128 | 78, 76, 73 | 127, 132, 120 | 15, 15, 15 |
+| close samples alone, which is the fallback | 65, 65, 60 | 114, 115, 110 | 62, 62, 59 | 97, 103, 97 | 18, 17, 18 |
+| and the line | 54, 53, 47 | 108, 101, 104 | 51, 50, 47 | 83, 88, 89 | 15, 15, 15 |
+| and shared samples | 51, 53, 46 | 100, 104, 96 | 49, 50, 45 | 85, 84, 79 | 15, 14, 15 |
+
+Sharing is within the noise. It stayed because eight of its twelve pairs are narrower, two are equal and two are wider.
+
+## Busy cores
+
+Harrowgate's 20,000 agents fill their cores, so a reply often waits for more than two ticks. We tried two more ways there, on top of all three.
+
+| Harrowgate, 14 s | headline, ms | hosts' mean hop, µs | agents' CPU, s |
+| --- | --- | --- | --- |
+| 11d91b88 | 4.46, 4.33, 4.36 | 75, 72, 72 | 206, 209, 206 |
+| all three changes | 4.41, 4.44, 4.34 | 46, 49, 36 | 199, 208, 202 |
+| and a short time slice while replies are awaited, so that those agents run first | 4.33, 4.49, 4.31 | 39, 51, 47 | 210, 216, 215 |
+| and another round 20 ms after one whose stamps all lost over 60 µs | 4.57, 4.21, 4.54 | 37, 22, 35 | 195, 151, 198 |
+| the study's patch 4, which allows one unseen line | not tried: it assumes that the kernel's lines meet | | |
+
+Neither was kept. Asking again adds load just when there is too much. Its one good run was one in which hosts made a third fewer requests, so the cores weren't full.
+That points to the agents' CPU. A profile put 46% of it in sleeping and waking, 33% in sending, and 3% in opening one file of sysfs each second. So three more changes went in:
+the agent naps for as long as that is free even if replies may take longer, it doesn't wake to hand over an edge that gains little, and it keeps that file open.
+
+## Against 0.6.0
+
