@@ -55,3 +55,26 @@ the agent naps for as long as that is free even if replies may take longer, it d
 
 ## Against 0.6.0
 
+The same machine type and method, with 11d91b88 and all of the changes above against a6e6e6e2. Both ran on [the new lab](delays-at-the-endpoints.md). No read was out of order in any run of this entry.
+
+| | 0.6.0 | now | aim |
+| --- | --- | --- | --- |
+| one site, the site's scope: median, µs | 76, 75, 74 | 50, 50, 44 | 52 |
+| its headline | 127, 119, 121 | 78, 78, 83 | 85 |
+| Harrowgate's headline, ms | 4.38, 4.47, 4.33 | 4.21, **4.28**, 4.15 | 4.25 |
+| its agents' CPU, s | 199, 202, 199 | 185, 187, 183 | |
+| Harrowgate on a LAN: headline, ms | 4.98, 4.88, 4.87 | **4.88, 4.74, 4.72** | 4.7 |
+| its widest read | 5.02, 5.03, 5.03 | 4.91, 4.85, 4.81 | 5 |
+| a million hosts: median, ms | 0.39, 0.38, 0.36 | 0.29, 0.29, 0.28 | |
+| their headline | 1.02, 1.02, 0.95 | **0.87, 1.24, 0.88** | 0.35 |
+| their agents' CPU for a request, µs | 10.9, 10.5, 9.8 | 11.0, 10.6, 10.3 | |
+
+The last three changes were not measured one by one. On the LAN, the agents' cores are still full in both releases.
+
+## The million
+
+Its median has come back to that of 0.5.0, and its headline has not moved. That is [the age of a late round](a-million-hosts.md#where-it-stands) on a full machine, so it follows the CPU that a request takes.
+We profiled crowds of 40,000 hosts on six busy cores. 0.4.0 took 11.6 and 14.6 µs of the agents' CPU for a request in two runs, and 0.5.0 took 15.9 in one. Those are too noisy to give the size of the loss.
+
+The profile is flat in both, so no single function explains it. What grew most in 0.5.0 is the prefetching of each agent's memory. Next come parts that 0.4.0 lacked:
+`RateGauge` and its tracks, `Ballot` with its own list of voters, and `OldServers`. Our reading is that an agent has grown, and is cold at every round. That is not proved, since we tried no smaller agent. **The aim is missed.**
