@@ -37,7 +37,7 @@ A study by a model traced that, and tried rules for it. We gave the gauges a cou
 | rule 2, in its first form | 10,300 | 5,300 | 7,300 |
 | rule 5 | 9,900 | 4,800 | 6,700 |
 
-- With the file's own slower interfaces, rules 1 and 2 took the elections without a fault from 14 to none, and the time until all hosts read from 18 s to 4.6.
+- With the file's own slower interfaces, the first forms of rules 1 and 2 took the elections without a fault from 10 to none, and the time until all hosts read from 18 s to 4.6.
 - Rule 5 shows only when many fall silent. With 40 of 96 cut off, the steerer sends 2,860 packets in the first second, and 4,480 without it.
 - For rule 3 we paced 300 hosts in each site, by slow replies. In the fifth second the steerer met 5,600 packets, and 8,800 without the rule. That is with four frames a second.
 - Rule 4 was measured only with rule 3. In `full-site`, servers were made anchors 17 times and not 28, and the busiest control port went from 1,630 packets a second to 970. The widest read didn't gain: 1.53 ms against 1.41 after the start, and 1.03 against 1.05 later.
@@ -57,6 +57,32 @@ A site is *crowded* if its pace is longer than that of half the sites. Requests 
 | The cluster's steerer gives up a busy site or region that it also steers. | Steering a region of 24 anchors as well took it from 4,700 packets a second to 7,000. |
 
 `tests/sim/room_test.cc` fails without each of these. **Their gain in width was not measured.**
+
+## The whole target
+
+One run at seed 3 and the default level, with an early form of the rules for pacing, and before leases. None of its 598 million reads was out of order.
+All hosts had read after 9.9 s. The only elections were the founding one and the one after the steerer's death, which Docklands won.
+
+| when | the steerer's packets a second |
+| --- | --- |
+| calm, or with a site lost | 4,300 to 5,600 |
+| the start | up to 6,400 |
+| the second of the takeover | 6,800 |
+| Asia cut off, when frames come faster | up to 6,500, of which 5,600 pass its interface |
+
+**It held one of its seven limits.**
+
+| limit, ms | widest | cause |
+| --- | --- | --- |
+| surviving sites, 1.4 | 4.93 | Frankfurt's base pins widened in its cut. Carteret reached 3.5, as below. |
+| Mahwah, 1.4 | 1.61 | A host or two at 2 s, still at the long poll of the start |
+| sound regions, 1.7 | 3.62 | Tokyo's base pins widened in its cut. |
+| New Jersey, 1.7 | 2.55 | Four restarted servers in Carteret named no pace, and drew nearly twice their share. |
+| the same without Mahwah's servers, 2.5 | 8.51 | Nearly all guests went to Carteret, whose interfaces overflowed while Secaucus had room. |
+| the cluster, 60 | 61.1 and 55.9 | The first is of those guests. |
+
+When Mahwah was lost, its region's steering went to Carteret, the busiest site. A region's successors are not ranked by room.
+Nor could paces have ranked them, since both sites' had stopped at 2 s. **This is open.**
 
 ## Options that we did not take
 
