@@ -29,8 +29,9 @@ A first draft weighted a region that is the whole cluster. It has no outsider, s
 **What it costs.** Without its outsider, as in a cut, a scope needs two thirds. So a site of five needs four, where it needed three, and a region of 3 + 3 + 1 no longer outlives
 a site of three while it is cut off. No rule can avoid that: if two of five and the outsider are a quorum, the other three are none.
 
-**The outsider** is a server that answers, of the same region if there is one, and then the nearest by declared floors or coordinates. We didn't use measured round trips.
+**The outsider** is a server of the same region if there is one, and then the nearest by declared floors or coordinates. We didn't use measured round trips.
 The first lists may be written before there are any, and a far outsider slows frames only while a third of the scope is down.
+At first we also passed over servers that didn't answer. That gave a region [two steerers at once](bugs/scopes/restored-cluster-chooses-another-outsider.md).
 
 ## Beside release 0.6.0
 

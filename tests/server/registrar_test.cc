@@ -39,7 +39,6 @@ class Registering : public testing::Test {
     ScopeFacts facts{&roster, &frame, resumed_in};
     facts.missed_scopes_ended = waited;
     facts.all_upgraded = all_upgraded;
-    facts.silent = silent;
     for (const ScopeReport& report : reports) facts.reports[report.key] = report;
     const auto next = revised(table, facts, {epoch, ++sequence});
     table = next.value_or(table);
@@ -67,7 +66,6 @@ class Registering : public testing::Test {
   uint64_t sequence = 0;
   bool waited = true;  // since the register came from disks
   bool all_upgraded = false;
-  std::vector<ServerId> silent;
 };
 
 TEST_F(Registering, ARegionWaitsOnlyWhileHundredsOfEndedOnesCrowdTheTable) {
@@ -102,14 +100,6 @@ TEST_F(Registering, ListsGetWeightsOnceAllServersAreUpgradedAndKeepThem) {
   EXPECT_EQ(entry("a").electorate, of_a);
   EXPECT_EQ(entry("b").electorate, of_b);
   all_upgraded = false;  // as for a new steerer
-  EXPECT_FALSE(revise());
-}
-
-TEST_F(Registering, ASilentServerIsNotMadeAnOutsiderButStaysOne) {
-  silent = {id_of("a1"), id_of("a2"), id_of("a3"), id_of("c1"), id_of("c3"), id_of("d1")};
-  revise();
-  EXPECT_EQ(entry("b").electorate.voters.outsider, id_of("c2"));
-  silent = {id_of("c2")};
   EXPECT_FALSE(revise());
 }
 

@@ -39,14 +39,15 @@ std::map<ScopeKey, Wanted> scopes_in(const Roster& roster) {
 }
 
 // The present one stays, since a change costs the scope its frames. Otherwise the nearest is the
-// likeliest to be on the scope's side of a cut.
-ServerId outsider_for(const Wanted& scope, const Roster& roster, ServerId present,
-                      const std::vector<ServerId>& silent) {
+// likeliest to be on the scope's side of a cut. The choice must follow from the roster alone, and
+// not from who answers: servers that have lost the table write it again, and with another outsider
+// their quorums would miss those of the first table.
+ServerId outsider_for(const Wanted& scope, const Roster& roster, ServerId present) {
   if (roster.find(present) != nullptr && !has(scope.servers, present)) return present;
   const Settings& settings = roster.settings;
   const Region* region = settings.region_of(scope.source);
   std::map<SiteId, std::pair<bool, Duration>> distances;
-  std::vector<std::tuple<bool, std::pair<bool, Duration>, uint64_t, ServerId>> ranked;
+  std::vector<std::tuple<std::pair<bool, Duration>, uint64_t, ServerId>> ranked;
   for (const Member& member : roster.members) {
     const ServerId id = member.id();
     if (has(scope.servers, id)) continue;
@@ -55,9 +56,9 @@ ServerId outsider_for(const Wanted& scope, const Roster& roster, ServerId presen
       distance->second = {region == nullptr || settings.region_of(site) != region,
                           settings.floor(scope.source, site)};
     }
-    ranked.emplace_back(has(silent, id), distance->second, Random(id ^ scope.source)(), id);
+    ranked.emplace_back(distance->second, Random(id ^ scope.source)(), id);
   }
-  return ranked.empty() ? 0 : std::get<3>(std::ranges::min(ranked));
+  return ranked.empty() ? 0 : std::get<2>(std::ranges::min(ranked));
 }
 
 void change(Electorate& electorate, VoterList voters, Generation next) {
@@ -72,8 +73,7 @@ void change(Electorate& electorate, VoterList voters, Generation next) {
 
 }  // namespace
 
-void follow_roster(ScopeTable& table, const Roster& roster, Generation next,
-                   const std::vector<ServerId>& silent) {
+void follow_roster(ScopeTable& table, const Roster& roster, Generation next) {
   const std::map<ScopeKey, Wanted> wanted = scopes_in(roster);
   const std::vector<ServerId> members = mapped(roster.members, &Member::id);
   table.upgraded |= roster.settings.has_base_pins();
@@ -100,7 +100,7 @@ void follow_roster(ScopeTable& table, const Roster& roster, Generation next,
     const Electorate last = std::exchange(entry.last, {});
     const auto listed = [&](ServerId voter) { return has(members, voter); };
     if (last.joint() && std::ranges::all_of(last.all(), listed)) electorate = last;
-    const ServerId outsider = outsider_for(scope, roster, electorate.voters.outsider, silent);
+    const ServerId outsider = outsider_for(scope, roster, electorate.voters.outsider);
     change(electorate,
            table.upgraded ? VoterList::weighted(scope.by_site, outsider)
                           : VoterList::plain(scope.servers, outsider),

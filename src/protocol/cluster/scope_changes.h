@@ -16,9 +16,7 @@ inline constexpr size_t kCrowdedTable = size_t{128} << 10;
 
 // Lists each scope that has a site which gives time, and begins a change wherever the roster calls
 // for other voters. Until that ends the old list stays, however often the new one is replaced.
-// A server that is `silent` becomes an outsider only if no other can.
-void follow_roster(ScopeTable& table, const Roster& roster, Generation next,
-                   const std::vector<ServerId>& silent = {});
+void follow_roster(ScopeTable& table, const Roster& roster, Generation next);
 
 // Takes servers that an operator has vouched to be down off the old lists, so that the others can
 // end those changes.

@@ -20,8 +20,7 @@ struct ScopeFacts {
   std::map<ScopeKey, ScopeReport> reports;
   // No span can be read any more of a scope that those disks may have missed.
   bool missed_scopes_ended = false;
-  bool all_upgraded = false;     // as in Quorum
-  std::vector<ServerId> silent;  // members that don't answer
+  bool all_upgraded = false;  // as in Quorum
 };
 
 // Nothing, if the table can stay as it is.
