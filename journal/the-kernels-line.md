@@ -23,6 +23,8 @@ The count is now the first field that the two records share and that isn't 0.
 | on `acpi_pm` | 0 / 0 | 0 / 0 |
 | slews, and changes between that and the TSC | 0 / 106 | 0 / 102 |
 
+With two unseen lines allowed, 7 or 8 packets of 400 are early under the slews on each kernel, and the case fails. With one it passes, since these kernels' lines do meet; only a unit test rules that out.
+
 ## Each change by itself
 
 Real processes on 32 quiet virtual cores (AMD EPYC), three runs in turn, with a new seed for each round. The steerer is killed during a storm.
