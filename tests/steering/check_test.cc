@@ -32,14 +32,10 @@ class Check : public testing::Test {
     link(reports[0], 4, 1ms);
     return reports;
   }
-  // The choices are for the cluster's scope.
   Result<Frame> next(const History& history, std::vector<Report> reports,
                      std::vector<Choice> choices) const {
-    const Frame last = opened(history, reports, topology);
-    Plan plan;
-    plan.timelines.resize(last.timelines.size());
-    plan.timelines.front() = std::move(choices);
-    return next_frame(last, {last, std::move(reports), topology}, plan);
+    const Frame last = opened(history);
+    return next_frame(last, {last, std::move(reports), topology}, {std::move(choices)});
   }
 
   Roster roster;

@@ -13,36 +13,34 @@ class Clause : public Rounds {
     for (Report& one : round) know(one, around(at, 1ms), kPinned + at);
     return round;
   }
-  // Pins them at real time 0, in the cluster and in their sites.
+  // Pins them at real time 0.
   Frame founded(const std::vector<OscillatorId>& oscillators) const {
-    return next(empty, knowing(oscillators, 0s), around(0s), {Scope::cluster, Scope::site}).value();
+    return next(empty, knowing(oscillators, 0s), around(0s)).value();
   }
   Frame after(const Frame& last, const std::vector<OscillatorId>& oscillators, Duration at) const {
     return next({last}, knowing(oscillators, at), around(at, 1ms)).value();
   }
-  std::optional<Limit> allowed(const History& history, const Report& one,
-                               Scope scope = Scope::cluster) const {
-    const Frame last = opened(history, {one}, topology);
-    const Timeline& line = *last.timeline(scope, topology.scopes_of(one.site)[scope]);
+  std::optional<Limit> allowed(const History& history, const Report& one) const {
+    const Frame last = opened(history);
     const Evidence evidence(last, {one}, topology);
-    return Proofs(line, evidence, 0).allowed();
+    return Proofs(cluster(last), evidence, 0).allowed();
   }
   static const Timeline& cluster(const Frame& frame) { return frame.timelines.front(); }
 };
 
 TEST_F(Clause, APinMustBeWellFormedAndInItsScope) {
-  const auto round = knowing({1, 4, 2}, 0s);
-  const Frame last = opened(empty, round, topology);
-  const Evidence evidence(last, round, topology);
-  const auto accepts = [&](std::vector<Choice> in_cluster, std::vector<Choice> in_site_a) {
-    const Plan plan{{std::move(in_cluster), std::move(in_site_a), {}}};
-    return next_frame(last, evidence, plan).has_value();
+  roster.members.resize(3);
+  topology = Topology(roster);
+  const Frame last = opened(empty);
+  const Evidence evidence(last, knowing({1, 4, 2}, 0s), topology);
+  const auto accepts = [&](std::vector<Choice> pins) {
+    return next_frame(last, evidence, {std::move(pins)}).has_value();
   };
   const Span pin = around(0s, 1ms);
-  EXPECT_TRUE(accepts({{0, pin}}, {{0, pin}}));
-  EXPECT_FALSE(accepts({{0, pin}}, {{1, pin}}));
-  EXPECT_FALSE(accepts({{0, pin}, {0, pin}}, {}));
-  EXPECT_FALSE(accepts({{0, around(0s, -1ns)}}, {}));
+  EXPECT_TRUE(accepts({{0, pin}}));
+  EXPECT_FALSE(accepts({{0, pin}, {1, pin}}));
+  EXPECT_FALSE(accepts({{0, pin}, {0, pin}}));
+  EXPECT_FALSE(accepts({{0, around(0s, -1ns)}}));
 }
 
 TEST_F(Clause, ReportsThatNoMessageRelatesGetNoPins) {
@@ -110,10 +108,10 @@ TEST_F(Clause, RowsDoNotPileUpWhileTheirHoldsRun) {
 TEST_F(Clause, ASpanOfAnotherScopeProvesNothing) {
   const Frame first = founded({1, 2, 3});
   Report stranger = report(11, 1s);
-  stranger.times[Scope::site] = {id_of("a"), {{stranger.at.ticks, around(1s, 1ms), first.horizon}}};
-  EXPECT_TRUE(allowed({first}, stranger, Scope::site));
-  stranger.times[Scope::site].id = id_of("b");
-  EXPECT_FALSE(allowed({first}, stranger, Scope::site));
+  know(stranger, around(1s, 1ms), first.horizon);
+  EXPECT_TRUE(allowed({first}, stranger));
+  stranger.times.cluster().id = id_of("b");
+  EXPECT_FALSE(allowed({first}, stranger));
 }
 
 TEST_F(Clause, AfterLostFramesNoRowsStandInForASpan) {
@@ -149,11 +147,7 @@ TEST_F(Clause, AnUndeclaredSiteOfOneServerGetsNoPin) {
   roster.members.resize(7);
   const auto pinned = [&] {
     topology = Topology(roster);
-    const auto round = reports({1, 2, 7}, 0s);
-    const Frame last = opened(empty, round, topology);
-    Plan plan{{{{0, around(0s)}, {1, around(0s)}, {2, around(0s)}}}};
-    plan.timelines.resize(last.timelines.size());
-    return next_frame(last, {last, round, topology}, plan).has_value();
+    return next(empty, reports({1, 2, 7}, 0s), around(0s)).has_value();
   };
   EXPECT_FALSE(pinned());
   roster.settings.unmasked_sites = {"c"};

@@ -24,19 +24,16 @@ World after_a_gap(const Delays& delays, const auto& meanwhile) {
 
 Delays three_sites() { return one_way(3, {{{0, 1}, 6}, {{0, 2}, 15}, {{1, 2}, 16}}); }
 
-TEST(LateWord, AWordNarrowsEveryScopeThoughAnchorsHaveRebootedAndBeenReplaced) {
+TEST(LateWord, AWordNarrowsEverySiteThoughAnchorsHaveRebootedAndBeenReplaced) {
   World world = after_a_gap(three_sites(), [](World& idle) {
     for (size_t site = 0; site < 3; ++site) idle.reboot(site);
   });
   for (size_t site = 0; site < 3; ++site) world.kill_anchor(site);
   world.run(3s);
-  for (const Scope scope : kScopes) ASSERT_GT(world.half_width(0, scope), 10ms);
+  ASSERT_GT(world.half_width(0), 10ms);
   world.vouch();
   world.run(200ms);
-  for (size_t site = 0; site < 3; ++site) {
-    EXPECT_LT(world.half_width(site), 4500us);
-    EXPECT_LT(world.half_width(site, Scope::site), 500us);
-  }
+  for (size_t site = 0; site < 3; ++site) EXPECT_LT(world.half_width(site), 4500us);
   EXPECT_LE(world.worst_excess(), 0.01);
 }
 
@@ -91,7 +88,7 @@ TEST_F(GapRounds, AResumedPinBindsFromALegacyToo) {
     return Span{kPinned + at + earliest, kPinned + at + latest};
   };
   const Span low = between(200s, -60ms, 21ms);
-  const Pins pins{{Scope::cluster, {{11, low}, {12, low}, {13, between(200s, -21ms, 60ms)}}}};
+  const Pins pins{{11, low}, {12, low}, {13, between(200s, -21ms, 60ms)}};
   const Frame slewed = next({resumed({11, 12, 13})}, reports({11, 12, 13}, 200s), pins).value();
   auto round = reports({11, 12}, 200'200ms);
   for (Report& one : round) link(one, 13);
@@ -100,6 +97,36 @@ TEST_F(GapRounds, AResumedPinBindsFromALegacyToo) {
   const History word = vouched(frame_in(payload_of(retired)).value());
   EXPECT_TRUE(next(word, reports({11, 12}, 200'201ms), around(200'201ms - 20ms)));
   EXPECT_FALSE(next(word, reports({11, 12}, 200'201ms), around(200'201ms - 22ms)));
+}
+
+// The resumed pins are far wider than the old ones allow, and the word takes those out of the
+// legacy.
+TEST_F(GapRounds, OldPinsStillBindOnceTheyHaveLeftALegacy) {
+  Frame frame = next(empty, reports({1, 2}, 0s), around(0s)).value();
+  frame = next({frame, kPinned + 101s}, wide({11, 12, 13}, 100s), around(100s, 100ms)).value();
+  frame = next({frame}, wide({11, 12, 13}, 102s), around(102s, 100ms)).value();
+  auto round = wide({11, 12}, 103s);
+  for (Report& one : round) link(one, 13);
+  frame = next({frame}, round, around(103s, 100ms)).value();
+  std::erase_if(frame.timelines.front().rows, [](const Row& row) { return row.at.oscillator < 3; });
+  ASSERT_TRUE(frame.timelines.front().rows.front().since_gap);
+  EXPECT_TRUE(next(vouched(frame), wide({11, 12}, 104s), around(104s, 35ms)));
+  EXPECT_FALSE(next(vouched(frame), wide({11, 12}, 104s), around(104s + 60ms)));
+}
+
+// The wider time may have run at the full rate all through the gap, so the valid times need not
+// have parted beyond it. Nor have they beyond a pin that rests on it.
+TEST_F(GapRounds, AWordAddsNoCreditToWhatTheWiderTimeProves) {
+  const auto permitted = [](Duration at) {
+    auto round = reports({11, 12}, at);
+    for (Report& one : round) permit(one, 35ms);
+    return round;
+  };
+  const Frame old = next(empty, reports({1, 2}, 0s), around(0s)).value();
+  const History word =
+      vouched(next({old, kPinned + 101s}, permitted(100s), around(100s, 35ms)).value());
+  EXPECT_TRUE(next(word, permitted(100'001ms), around(100'001ms, 35ms)));
+  EXPECT_FALSE(next(word, permitted(100'001ms), around(100'001ms, 34ms)));
 }
 
 TEST_F(GapRounds, AWordDoesNothingOnceASteererHasDroppedTheGap) {

@@ -28,17 +28,16 @@ TEST_F(LoneLiar, InheritsNoRowsHoweverManyThereAre) {
   EXPECT_FALSE(next({frame}, {sound}, around(1h, 2s)));
 }
 
-TEST_F(LoneLiar, DoesNotEndAScopeThatCanStillBeRead) {
-  const std::vector both{Scope::cluster, Scope::site};
+TEST_F(LoneLiar, DoesNotEndTheRowsOfAnotherSite) {
   Frame frame = next(empty, reports({1, 2, 3, 4, 5, 6}, 0s), around(0s)).value();
   auto round = reports({1, 2, 3, 4, 5, 6}, 1s);
   for (Report& one : round) know(one, around(1s, 1ms), frame.horizon);
-  frame = next({frame}, round, around(1s), both).value();
+  frame = next({frame}, round, around(1s)).value();
 
   Report liar = report(3, 1h);
   know(liar, around(1h, 2s), frame.horizon);
   if (const auto made = next({frame}, {liar}, around(1h, 2s))) frame = *made;
-  EXPECT_TRUE(frame.timeline(Scope::site, id_of("b")));
+  EXPECT_TRUE(frame.has_row_on(4));
   EXPECT_LT(frame.not_before, kPinned + 2s);
 }
 
@@ -75,7 +74,7 @@ class CaughtAndLeftAlone : public Rounds {
     for (const OscillatorId peer : {1, 2, 13}) link(sound, peer);
     link(sound, 3, -1min);
     if (own) know(sound, *own, frame.horizon);
-    const Frame last = opened({frame, kPinned + 101s}, {sound}, topology);
+    const Frame last = opened({frame, kPinned + 101s});
     return Proofs(last.timelines.front(), {last, {sound}, topology}, 0).allowed();
   }
   void declare_the_liar_alone() {
@@ -106,15 +105,15 @@ TEST_F(CaughtAndLeftAlone, ItsRowIsNotBelievedAgainstTheReportsOwnSpan) {
 TEST_F(CaughtAndLeftAlone, ItsRowIsNotBelievedAgainstTheClustersTime) {
   auto round = reports({1, 2, 3}, 1s);
   for (Report& one : round) know(one, around(1s, 1ms), first.horizon);
-  const Frame frame = next({first}, round, around(1s), {Scope::cluster, Scope::site}).value();
+  const Frame frame = next({first}, round, around(1s)).value();
   declare_the_liar_alone();
   for (const Duration lead : {0ms, -160ms, 160ms}) {
     Report fresh = report(13, 5s);
-    know(fresh, around(5s, 2ms), frame.horizon);
+    permit(fresh, 2ms);
     link(fresh, 3, lead);
-    const Frame last = opened({frame, kPinned + 6s}, {fresh}, topology);
+    const Frame last = opened({frame, kPinned + 6s});
     const Evidence evidence(last, {fresh}, topology);
-    const auto limit = Proofs(*last.timeline(Scope::site, id_of("a")), evidence, 0).allowed();
+    const auto limit = Proofs(last.timelines.front(), evidence, 0).allowed();
     EXPECT_LE(limit.value().highest_earliest, kPinned + 5s - 2ms);
     EXPECT_GE(limit.value().lowest_latest, kPinned + 5s + 2ms);
   }

@@ -14,9 +14,9 @@ class Regional : public testing::TestWithParam<uint64_t> {
   void SetUp() override { world.run(20s); }
   void TearDown() override { EXPECT_LE(world.worst_excess(), 0.01); }
   // In microseconds, which print readably.
-  std::vector<int64_t> widest(Duration length, Scope scope = Scope::cluster) {
+  std::vector<int64_t> widest(Duration length) {
     std::vector<int64_t> all;
-    for (const Duration width : world.run(length, scope)) all.push_back(width / 1us);
+    for (const Duration width : world.run(length)) all.push_back(width / 1us);
     return all;
   }
 
@@ -84,12 +84,6 @@ TEST_P(Regional, AFormerAnchorsPinsEarnCreditForAGapToo) {
   EXPECT_THAT(widest(5s), Each(Lt(4400)));
 }
 
-TEST_P(Regional, EachScopeHasItsOwnGeography) {
-  EXPECT_THAT(widest(10s, Scope::site), Each(Lt(35)));
-  const auto region = widest(10s, Scope::region);
-  EXPECT_LT(std::max(region[0], region[1]), 330);
-}
-
 TEST_P(Regional, ASiteThatReturnsWidensNoOther) {
   // Unequal one-way delays, so that the best places for three sites are not the best for four.
   world = World(
@@ -106,15 +100,6 @@ TEST_P(Regional, ASiteThatReturnsWidensNoOther) {
   world.run(100ms);
   const auto after = widest(10s);
   for (size_t site = 0; site < 4; ++site) EXPECT_LT(after[site] - before[site], 100) << site;
-}
-
-TEST_P(Regional, ASitesScopeStartsAgainFromTheClustersTime) {
-  world.reboot(3, false);
-  world.lose_frames();
-  world.run(500ms);
-  EXPECT_LT(widest(1s, Scope::site)[3], 30'000);
-  world.run(600s);
-  EXPECT_LT(widest(1s, Scope::site)[3], 35);
 }
 
 TEST_P(Regional, ALiarOfAnySizeOrRateCostsTheOthersLittle) {
@@ -141,7 +126,6 @@ TEST_P(Regional, TimeFollowsTheWallClocks) {
   EXPECT_THAT(widest(400s), Each(Lt(4200)));
   EXPECT_THAT(widest(50s), Each(Lt(4080)));
   EXPECT_LT(std::chrono::abs(world.ahead_of_wall()) / 1us, 1400);
-  EXPECT_LT(std::chrono::abs(world.ahead_of_wall(Scope::site) - world.ahead_of_wall()) / 1us, 1400);
 }
 
 TEST_P(Regional, TimeStaysWithTheWallClocksWhileASiteIsAbsent) {
@@ -183,6 +167,19 @@ TEST(OneSite, TimeLeansTowardTheWallClocksOnlyOnceThePinsHaveNarrowed) {
   };
   EXPECT_EQ(time_after(200ms, 3s), time_after(200ms, -3s));
   EXPECT_GT(time_after(10s, 3s), time_after(10s, -3s) + 500);
+}
+
+TEST(OneSite, ItsScopeStartsAgainFromTheWiderTime) {
+  World world{one_way(1, {}), 0, 1};
+  world.offset = 8ms;
+  world.run(20s);
+  world.reboot(0, false);
+  world.lose_frames();
+  world.run(500ms);
+  EXPECT_LT(world.run(1s)[0], 8100us);
+  world.run(600s);
+  EXPECT_LT(world.run(1s)[0], 35us);
+  EXPECT_LE(world.worst_excess(), 0.01);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Regional, testing::Range<uint64_t>(0, 4));

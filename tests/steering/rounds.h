@@ -17,8 +17,8 @@ namespace sc::test {
 class Rounds : public testing::Test {
  protected:
   static constexpr ClusterTime kPinned{1h};
-  // The pin of each oscillator that gets one, in each scope.
-  using Pins = std::map<Scope, std::map<OscillatorId, Span>>;
+  // The pin of each oscillator that gets one.
+  using Pins = std::map<OscillatorId, Span>;
 
   Rounds() {
     for (size_t server = 1; server <= 9; ++server)
@@ -45,6 +45,12 @@ class Rounds : public testing::Test {
   static void know(Report& report, const Span& span, ClusterTime basis) {
     report.times.cluster() = {kClusterScope, {{report.at.ticks, span, basis}}};
   }
+  // Permits have kept every pin within `offset` of a wider scope's time, which is T.
+  static void permit(Report& report, Duration offset) {
+    const Span near = around(report.at.ticks.time_since_epoch(), offset);
+    report.permitted = {near.latest, near.earliest};
+    report.near_wider = {near.earliest, near.latest};
+  }
   // All are linked to each other.
   static std::vector<Report> reports(const std::vector<OscillatorId>& oscillators, Duration at) {
     std::vector<Report> all;
@@ -57,26 +63,19 @@ class Rounds : public testing::Test {
 
   Result<Frame> next(const History& history, const std::vector<Report>& round,
                      const Pins& pins) const {
-    const Frame last = opened(history, round, topology);
+    const Frame last = opened(history);
     Plan plan{.hold = hold};
-    for (const Timeline& line : last.timelines) {
-      auto& choices = plan.timelines.emplace_back();
-      for (size_t n = 0; n < round.size() && pins.contains(line.scope); ++n) {
-        const auto& chosen = pins.at(line.scope);
-        if (topology.scopes_of(round[n].site)[line.scope] == line.id &&
-            chosen.contains(round[n].at.oscillator))
-          choices.push_back({n, chosen.at(round[n].at.oscillator)});
-      }
+    for (size_t n = 0; n < round.size(); ++n) {
+      if (const auto pin = pins.find(round[n].at.oscillator); pin != pins.end())
+        plan.pins.push_back({n, pin->second});
     }
     return next_frame(last, {last, round, topology}, plan);
   }
-  // Gives every report the same pin in each of `scopes`.
-  Result<Frame> next(const History& history, const std::vector<Report>& round, const Span& pin,
-                     const std::vector<Scope>& scopes = {Scope::cluster}) const {
+  // Gives every report the same pin.
+  Result<Frame> next(const History& history, const std::vector<Report>& round,
+                     const Span& pin) const {
     Pins pins;
-    for (const Scope scope : scopes) {
-      for (const Report& one : round) pins[scope][one.at.oscillator] = pin;
-    }
+    for (const Report& one : round) pins[one.at.oscillator] = pin;
     return next(history, round, pins);
   }
 

@@ -28,11 +28,6 @@ Topology::Topology(const Roster& roster) {
   }
 }
 
-Topology Topology::without_narrower_scopes() && {
-  for (auto& [id, site] : sites_) site.scopes = {{site.scopes.cluster()}};
-  return std::move(*this);
-}
-
 SiteId Topology::site_of(ServerId server) const { return value_at(site_of_, server); }
 PerScope<ScopeId> Topology::scopes_of(SiteId site) const { return value_at(sites_, site).scopes; }
 Duration Topology::floor(SiteId a, SiteId b) const { return value_at(floors_, {a, b}); }

@@ -16,15 +16,13 @@ class Topology {
   Topology() = default;
   explicit Topology(const Roster& roster);
 
-  // The same with no site in a region's scope or its own, for a steerer that pins one scope.
-  Topology without_narrower_scopes() &&;
-
   // 0 for a server that is no member.
   SiteId site_of(ServerId server) const;
   // At that IP address, on any port.
   bool has_server_at(const Address& address) const { return ips_.contains(address.ip); }
   // All 0 for a site that gives no time.
   PerScope<ScopeId> scopes_of(SiteId site) const;
+  bool gives_time(SiteId site) const { return scopes_of(site).cluster() != 0; }
   // The other sites that give time.
   std::vector<SiteId> sites_beside(SiteId site) const;
   // As in Roster.

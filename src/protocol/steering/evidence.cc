@@ -4,7 +4,6 @@
 #include <set>
 
 #include "common/base/check.h"
-#include "protocol/steering/limits.h"
 
 namespace sc {
 namespace {
@@ -54,15 +53,6 @@ Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Topolog
   }
   chain_outside();
   for (const SiteId site : sites) chain_through(site);
-
-  near_cluster_.resize(reports_.size());
-  const Timeline* cluster = last.timeline(Scope::cluster, kClusterScope);
-  for (size_t a = 0; a < reports_.size() && cluster && !cluster->empty(); ++a) {
-    if (const auto limit = Proofs(*cluster, *this, a).allowed()) {
-      near_cluster_[a] = {limit->highest_earliest - last.scope_offset,
-                          limit->lowest_latest + last.scope_offset};
-    }
-  }
 }
 
 size_t Evidence::node_of(OscillatorId oscillator) const {

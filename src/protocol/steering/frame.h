@@ -1,6 +1,6 @@
 #pragma once
 
-// A frame holds each anchor's newest pin in each scope, and all that the pins before it still
+// A frame holds each anchor's newest pin in one scope, and all that the pins before it still
 // demand. docs/safety.md has the argument that these types serve.
 //
 // A pin says that a scope's time T was in a span when an anchor's counter read a certain value. It
@@ -181,6 +181,7 @@ struct Frame {
   ClusterTime not_before;
   Duration hold{};                // of this frame's own pins, in ticks
   std::vector<ServerId> anchors;  // whom the steerer means to pin, and so whom to poll
+  // The first is the steerer's own. Only releases up to 0.6.0 add others, for narrower scopes.
   std::vector<Timeline> timelines;
   // The padding: no pin of a narrower scope so far lies further from the cluster's time.
   Duration scope_offset{};

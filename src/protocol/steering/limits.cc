@@ -99,17 +99,14 @@ Limit Proofs::by_own_pin(ClusterTime horizon) const {
                rates);
 }
 
-// By the cluster's pins. Each pin of a narrower scope, padded by the scope offset, covers one of
-// them. So whatever fits all of those, padded alike, fits the scope's. It needs nothing of the
+// By a wider scope's time, near which the permits have kept every pin. It needs nothing of the
 // scope itself, which can therefore always go on.
-Limit Proofs::by_cluster() const {
-  if (line_->scope == Scope::cluster)
-    return evidence_->reports()[report_].near_wider.value_or(kNothingProved);
-  return evidence_->near_cluster(report_).value_or(kNothingProved);
+Limit Proofs::by_wider_time() const {
+  return evidence_->reports()[report_].near_wider.value_or(kNothingProved);
 }
 
 // Whatever allows for old pins up to the gap's end leaves the real ones a word's credit to spare.
-// Not so `by_cluster`, nor any pin or span that has followed from it.
+// Not so `by_wider_time`, nor any pin or span that has followed from it.
 std::optional<Limit> Proofs::before_gap() const {
   const auto [end, credit, aided] = evidence_->credit();
   if (end == ClusterTime{}) return std::nullopt;
@@ -124,7 +121,7 @@ std::optional<Limit> Proofs::before_gap() const {
 }
 
 Bound Proofs::unknown_up_to(ClusterTime horizon) const {
-  const Limit limit = looser(looser(by_estimates(horizon), by_own_pin(horizon)), by_cluster());
+  const Limit limit = looser(looser(by_estimates(horizon), by_own_pin(horizon)), by_wider_time());
   const auto old = horizon <= evidence_->credit().up_to ? before_gap() : std::nullopt;
   return {looser(limit, old.value_or(limit)), horizon};
 }

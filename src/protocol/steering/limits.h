@@ -36,7 +36,7 @@ class Proofs {
   Limit direct(const Row& row, const Bound& bound) const;
   Limit by_estimates(ClusterTime horizon) const;
   Limit by_own_pin(ClusterTime horizon) const;
-  Limit by_cluster() const;
+  Limit by_wider_time() const;
 
   const Timeline* line_;
   const Evidence* evidence_;

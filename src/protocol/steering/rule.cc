@@ -42,8 +42,7 @@ Result<> check_pins(const Timeline& line, const Evidence& evidence,
                     const std::vector<Choice>& choices) {
   for (const Choice& choice : choices) {
     const SiteId site = evidence.reports().at(choice.report).site;
-    if (evidence.topology().scopes_of(site)[line.scope] != line.id)
-      return fail("a pin is outside its scope");
+    if (!evidence.topology().gives_time(site)) return fail("a pin is outside its scope");
     if (choice.pin.crossed()) return fail("a pin's edges cross");
     if (line.empty() && choice.pin.earliest < line.not_before)
       return fail("a first pin is not above the reads before it");
@@ -59,7 +58,7 @@ Result<> check_pins(const Timeline& line, const Evidence& evidence,
   return check_pairs(evidence, choices);
 }
 
-// Gives one timeline its new pins, and hands on what its other rows demand.
+// Gives the timeline its new pins, and hands on what its other rows demand.
 class Advance {
  public:
   Advance(const Timeline& last, const Evidence& evidence, const std::vector<Choice>& choices,
@@ -95,7 +94,7 @@ class Advance {
       const auto nearby = [&](const Row& heir) {
         return heir.site == row.site && (crowded || !(held_open(heir) || blurs(row, heir)));
       };
-      const bool site_left = topology_->scopes_of(row.site)[next_.scope] != next_.id;
+      const bool site_left = !topology_->gives_time(row.site);
       // Heirs far away lose a long round trip in taking a limit over, so an absent site's rows
       // wait.
       if (outlived(nearby, row.own.horizon)) {
@@ -200,22 +199,16 @@ bool in_range(const Frame& frame) {
            (!row.since_gap || row.since_gap->valid());
   };
   return frame.valid() && (!frame.gap || frame.gap->valid()) &&
-         std::ranges::all_of(frame.timelines, [&](const Timeline& line) {
-           return std::ranges::all_of(line.rows, valid);
-         });
+         std::ranges::all_of(frame.timelines.front().rows, valid);
 }
 
-Duration wanted_offset(const Era& era, const std::vector<Choice>& cluster) {
+// It leaves narrower scopes free at the widths of these pins. An era's first frame chooses it.
+Duration next_offset(const Frame& last, const std::vector<Choice>& pins, ClusterTime horizon) {
   Duration widest{};
-  for (const Choice& choice : cluster) widest = std::max({widest, choice.reserve, choice.needed});
-  return offset_for(era, widest);
-}
-
-// The invariant of Frame::scope_offset.
-bool near_cluster(const Choice& choice, const Plan& plan, Duration offset) {
-  const auto same = std::ranges::find(plan.timelines.front(), choice.report, &Choice::report);
-  return same != plan.timelines.front().end() &&
-         intersect(choice.pin.padded(offset), same->pin) == same->pin;
+  for (const Choice& choice : pins) widest = std::max({widest, choice.reserve, choice.needed});
+  const Duration wanted = offset_for(last.era, widest);
+  if (last.timelines.front().empty()) return wanted;
+  return std::clamp(wanted, last.scope_offset, raised_offset(last, horizon));
 }
 
 // Allows for any frames up to `until`.
@@ -225,10 +218,9 @@ void open_gap(Frame& frame, ClusterTime until) {
   frame.has_every_scope = false;
   frame.gap = {.known = frame.horizon, .allowed = end, .end = end};
   frame.horizon = end;
-  for (Timeline& line : frame.timelines) {
-    line.lost_until = end;
-    for (Row& row : line.rows) row.since_gap = row.before_gap = std::nullopt;
-  }
+  Timeline& line = frame.timelines.front();
+  line.lost_until = end;
+  for (Row& row : line.rows) row.since_gap = row.before_gap = std::nullopt;
 }
 
 // The highest and lowest valid T of the old pins parted from `steered_until` on, and the check has
@@ -239,21 +231,21 @@ void credit_gap(Frame& frame, ClusterTime steered_until) {
   const Rates rates = frame.era.rates();
   frame.credit = parted(rates.real_per_cluster.least(gap.allowed - steered_until), rates);
   gap.allowed = steered_until;
-  for (Timeline& line : frame.timelines) {
-    line.lost_until = std::max(line.lost_until.value_or(gap.end), gap.end);
-    for (Row& row : line.rows) {
-      if (row.legacy && row.since_gap) row.legacy->limit = *row.since_gap;
-    }
+  Timeline& line = frame.timelines.front();
+  line.lost_until = std::max(line.lost_until.value_or(gap.end), gap.end);
+  for (Row& row : line.rows) {
+    if (row.legacy && row.since_gap) row.legacy->limit = *row.since_gap;
   }
 }
 
 }  // namespace
 
-Frame opened(History history, const std::vector<Report>& reports, const Topology& topology) {
+Frame opened(History history) {
   Frame frame = std::move(history.frame);
   frame.not_before = std::max(frame.not_before, history.not_before);
-  if (!frame.timeline(Scope::cluster, kClusterScope))
-    frame.timelines.push_back({Scope::cluster, kClusterScope});
+  for (const Timeline& line : frame.timelines)
+    frame.has_every_scope &= line.scope == Scope::cluster || line.empty();
+  frame.timelines.resize(1, {Scope::cluster, kClusterScope});
   if (history.lost_until) {
     open_gap(frame, *history.lost_until);
   } else if (frame.gap && history.steered_until && *history.steered_until < frame.gap->allowed) {
@@ -264,67 +256,36 @@ Frame opened(History history, const std::vector<Report>& reports, const Topology
     cluster.not_before = frame.not_before;
     frame.has_every_scope = true;
   }
-  const auto lost_until = frame.has_every_scope ? std::nullopt : std::optional{frame.horizon};
-  for (const Report& report : reports) {
-    for (const Scope scope : kScopes) {
-      const ScopeId id = topology.scopes_of(report.site)[scope];
-      if (id != 0 && !frame.timeline(scope, id))
-        frame.timelines.push_back({scope, id, lost_until, {}, frame.not_before});
-    }
-  }
   return frame;
 }
 
-Duration offset_in_force(const Frame& last, const std::vector<Choice>& cluster) {
-  const bool first = last.timelines.front().empty() && !cluster.empty();
-  return first ? wanted_offset(last.era, cluster) : last.scope_offset;
-}
-
 Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan& plan) {
-  if (plan.timelines.size() != last.timelines.size() || plan.timelines.front().empty())
-    return fail("no site can be pinned");
+  if (plan.pins.empty()) return fail("no site can be pinned");
   if (plan.hold < 0ns || (plan.hold > 0ns && last.era.slew_ppm < last.era.oscillator_ppm))
     return fail("pins can't hold while oscillators may part faster than they can slew");
+  const Timeline& line = last.timelines.front();
+  if (auto checked = check_pins(line, evidence, plan.pins); !checked)
+    return fail("{}", checked.error());
   Frame next{last.era,        last.horizon + 1ns, last.saved_horizon,
              last.not_before, plan.hold,          plan.anchors};
   next.has_every_scope = last.has_every_scope;
   next.gap = last.gap;
-  for (const Choice& choice : plan.timelines.front()) {
+  size_t rows = line.rows.size();
+  for (const Choice& choice : plan.pins) {
+    const Report& report = evidence.reports()[choice.report];
+    next.horizon = std::max(next.horizon,
+                            choice.pin.latest + evidence.rates().cluster_per_tick.most(plan.hold));
+    if (!line.row(report.at.oscillator)) ++rows;
     if (!next.gap) continue;
     next.gap->allowed = std::min(next.gap->allowed, choice.pin.earliest);
-    next.gap->aided |= evidence.reports().at(choice.report).near_wider.has_value();
+    next.gap->aided |= report.near_wider.has_value();
   }
-  const Duration offset = offset_in_force(last, plan.timelines.front());
-  size_t rows = 0;
-  for (size_t n = 0; n < last.timelines.size(); ++n) {
-    if (auto checked = check_pins(last.timelines[n], evidence, plan.timelines[n]); !checked)
-      return fail("{}", checked.error());
-    rows += last.timelines[n].rows.size();
-    for (const Choice& choice : plan.timelines[n]) {
-      if (!near_cluster(choice, plan, offset)) return fail("a pin is too far from the cluster's");
-      next.horizon = std::max(
-          next.horizon, choice.pin.latest + evidence.rates().cluster_per_tick.most(plan.hold));
-      if (!last.timelines[n].row(evidence.reports()[choice.report].at.oscillator)) ++rows;
-    }
-  }
-  next.scope_offset = std::clamp(wanted_offset(last.era, plan.timelines.front()), offset,
-                                 std::max(offset, raised_offset(last, next.horizon)));
-  // There is space for every anchor to be replaced twice over.
-  const size_t usual = kScopes.size() * std::max(plan.anchors.size(), last.anchors.size());
-  const bool crowded = rows > std::min(3 * usual + 32, kMostRows);
-  for (size_t n = 0; n < last.timelines.size(); ++n) {
-    const Timeline& line = last.timelines[n];
-    const auto in_scope = [&](const Row& row) {
-      return evidence.topology().scopes_of(row.site)[line.scope] == line.id;
-    };
-    // `opened` makes it again when it is needed.
-    if (plan.timelines[n].empty() && (crowded || std::ranges::none_of(line.rows, in_scope))) {
-      next.has_every_scope &= line.empty();
-      continue;
-    }
-    next.timelines.push_back(
-        Advance(line, evidence, plan.timelines[n], next.horizon, last.gap).finish(crowded));
-  }
+  next.scope_offset = next_offset(last, plan.pins, next.horizon);
+  // There is space for every anchor to be replaced eight times over.
+  const size_t usual = std::max(plan.anchors.size(), last.anchors.size());
+  const bool crowded = rows > std::min(9 * usual + 32, kMostRows);
+  next.timelines.push_back(
+      Advance(line, evidence, plan.pins, next.horizon, last.gap).finish(crowded));
   if (!in_range(next)) return fail("the frame is out of range");
   return next;
 }

@@ -2,7 +2,7 @@
 
 // The check: is this frame allowed, given the last one and these measurements?
 //
-// It guarantees that, in each scope, one time within the rate limits passes through every pin ever
+// It guarantees that one time within the rate limits passes through every pin that the scope has
 // committed on a sound oscillator. A policy only suggests pins, and can't get a wrong one past it.
 
 #include <optional>
@@ -29,9 +29,9 @@ struct History {
   std::optional<ClusterTime> steered_until;
 };
 
-// The frame to build on: it accounts for what was lost, and has a timeline for each scope of each
-// reporting site.
-Frame opened(History history, const std::vector<Report>& reports, const Topology& topology);
+// The frame to build on. It accounts for what was lost, and has one timeline. A steerer of release
+// 0.6.0 also pinned narrower scopes, whose timelines count as lost from here on.
+Frame opened(History history);
 
 struct Choice {
   size_t report = 0;  // an index into the evidence
@@ -44,14 +44,10 @@ struct Choice {
 };
 
 struct Plan {
-  std::vector<std::vector<Choice>> timelines;  // in the order of the opened frame's
+  std::vector<Choice> pins;
   std::vector<ServerId> anchors;
   Duration hold{};
 };
-
-// The scope offset that the next frame's pins must keep to, given those in the cluster's scope. An
-// era's first frame chooses it.
-Duration offset_in_force(const Frame& last, const std::vector<Choice>& cluster);
 
 // The frame that a plan makes of an opened one, or why the rule forbids it.
 Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan& plan);

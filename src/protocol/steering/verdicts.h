@@ -1,6 +1,6 @@
 #pragma once
 
-// The first part of the policy: a verdict on each anchor of one timeline. Any verdict is safe. The
+// The first part of the policy: a verdict on each anchor. Any verdict is safe. The
 // aim is that a bad clock or link costs no width but its own.
 
 #include <map>
@@ -18,16 +18,16 @@ struct Judgement {
   bool disturbed = false;  // as in Routes
 };
 
-// What the earlier verdicts on one timeline leave to the next.
+// What the earlier verdicts leave to the next.
 struct Precedent {
   Routes routes;
   std::set<ServerId> slow;  // their links strained their last pins, and not their oscillators
   std::map<ServerId, Duration> geography;  // the half-widths that their links last called for
 };
 
-// Judges those of `reports` that are in the timeline's scope. A site that they call slow stays so.
+// Judges the reports from sites that give time.
 Judgement judge(const Frame& last, const Timeline& line, const Evidence& evidence,
-                const Verdicts& reports, Precedent& precedent);
+                Precedent& precedent);
 
 // Between two anchors of one site, the difference is that of their links to all the rest.
 Duration mean_round_trip(const Candidate& one, const Group& group, const Evidence& evidence);
