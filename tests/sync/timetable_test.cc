@@ -166,12 +166,21 @@ TEST_F(Crowd, IsSlowedOnceByANetworkThatIsLateOnAndOff) {
   }
 }
 
+TEST_F(Crowd, IsNotSlowedForGoodByANetworkThatIsLateAsItStarts) {
+  round_trip = 5ms;
+  pass(500ms);
+  ASSERT_GT(timetable.pace(), 0s);
+  round_trip = 100us;
+  pass(8s);
+  EXPECT_EQ(timetable.pace(), 0s);
+}
+
 TEST_F(Crowd, IsSlowedFurtherOnceTheNetworkCarriesMuchLess) {
   capacity = 8000;
   pass(10s);
   capacity = 2400;
-  pass(40s);
-  for (int step = 0; step < 100; ++step) {
+  pass(25s);
+  for (int step = 0; step < 250; ++step) {
     pass(kStep);
     ASSERT_LT(rate(), capacity / 2) << step;
   }

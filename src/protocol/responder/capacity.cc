@@ -15,6 +15,8 @@ constexpr double kLeastCongesting = 500;
 // At any load, round trips may double and losses rise by half, and then by so much more.
 constexpr Duration kDelayNoise = 150us;
 constexpr double kLossNoise = 0.05;
+// Busy neighbours make most round trips several times as long. A full queue takes more than this.
+constexpr int kFullQueue = 10;
 // Trouble that has come so often is no passing fault. Until then, the capacity doubles in the first
 // of these times while there is none, and afterwards in the second at best.
 constexpr int kStrikesToBeSure = 3;
@@ -122,12 +124,14 @@ void Capacity::on_trouble(const Quality& seen, const Quality& limit) {
   cause = {cause.quality.worst(seen),
            std::max({cause.carried, most_carried(), kLeastCongesting / 2})};
   capacity_ = cause.carried;
-  if (!std::exchange(cut_->cured, false)) return;
-  // Trouble leaves no doubt if the load is new, or if losses come back as it rises.
-  const bool sure =
-      trial_.rate() > proven_rate_ * 3 / 2 ||
-      (seen.loss > limit.loss && most_carried() > calm_rates_.front() * 3 / 2 && cut_->strikes > 0);
-  cut_->strikes += sure ? kStrikesToBeSure : 1;
+  // Losses that come back with the load leave no doubt.
+  if (std::exchange(cut_->cured, false))
+    cut_->strikes += seen.loss > limit.loss && cut_->strikes > 0 ? kStrikesToBeSure : 1;
+  // Nor does a queue that overflows, or nearly, under a load that is new.
+  const bool full =
+      seen.loss > usual_.loss + kLossNoise / 5 || seen.round_trip > kFullQueue * usual_.round_trip;
+  const bool is_new = cut_->earlier_capacity == kUnknown && trial_.rate() > proven_rate_ * 3 / 2;
+  if (full && is_new) cut_->strikes = kStrikesToBeSure;
 }
 
 void Capacity::on_calm(const Quality& seen) {

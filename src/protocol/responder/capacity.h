@@ -9,7 +9,8 @@
 //
 // - If the trouble also comes at a much lower load, the cut is taken back, and trouble of that size
 //   brings no other cut for a while.
-// - If it stops, and had come with a load that was never carried well, the cut is kept.
+// - If it stops, and was severe, and had come with a load that was never carried well, the cut is
+//   kept.
 // - Otherwise the load is soon let back up. The cut is kept if the trouble keeps returning with it.
 //
 // A capacity that is kept rises if more gets through, or slowly while more load adds no queue.
