@@ -55,7 +55,7 @@ The next runs also have own steerers as the default, and the new rules for ancho
 | 60,000 hosts reboot: seconds until all are narrow | 11 | 10.7 | **19.6** |
 
 **The last two are worse, and we have not traced why.** With an earlier form of these rules alone, the cloud's headline was 3.51, and its widest read 4.15. Its calm widest is now 4.1, against 3.0 to 3.5 before
-and 3.4 to 3.7 with pacing alone. A guess is that a host now judges its hop in its site's scope, and so misses retries that the cluster's scope needs.
+and 3.4 to 3.9 with pacing, with or without own steerers. It rose in the step that brought the new choice of servers. A guess is that a host now judges its hop in its site's scope, and so misses retries that the cluster's scope needs.
 
 **The cost.** The smaller budget lengthens calm periods by a quarter. With 2,000 hosts a server, the calm widest went from 0.55 to 0.62 on a LAN, and from 1.94 to 2.06 in a cloud,
 where a lost server then gave 2.72 against 2.40 (one seed, at 38%). The first spell on a late network still costs one experiment, and up to 0.4 ms.
