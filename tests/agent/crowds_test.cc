@@ -104,5 +104,18 @@ TEST(Crowds, ThatLoseTheirSiteGoToTheNearestOfTheirRegionAndStay) {
     ASSERT_LT(world.span(host, Scope::region).value().half_width(), 1ms);
 }
 
+TEST(Crowds, ThatHaveNoRegionDoNotTakeTheFarthestSite) {
+  Crowd world;
+  world.change_settings([](Settings& settings) { settings.regions.clear(); });
+  world.run(5s);
+  for (FakeServer& server : world.site('a')) server.up = false;
+  world.run(4s);
+  ASSERT_EQ(world.guests(), kHosts);
+  for (const FakeHost& host : world.hosts) {
+    for (const FakeServer& server : world.site('d'))
+      ASSERT_EQ(verdict_on(server, host), Verdict::unasked);
+  }
+}
+
 }  // namespace
 }  // namespace sc::test
