@@ -2,7 +2,8 @@
 (O5, O8), also in the middle of an upgrade from 0.6.0 (docs/upgrades.md).
 Trigger: the operator reaches the servers at their `wan_address`. s1 has been upgraded, and has
 steered for a while. Then it is cut off from s2 and s3, but not from the operator. In the control
-the servers have no `wan_address`."""
+the servers have no `wan_address`. Only at feature level 4 does an upgraded server steer beside
+older ones."""
 
 import json
 import os
@@ -31,7 +32,7 @@ with World(relayed=True) as w:
 
     w.bin = Path(os.environ["LAST_RELEASE"]) / "build/bin"
     flags = [f"--server={name},east,{w.address(name)},{wan(name)}" for name in SERVERS]
-    w.cli("init", "--dir", w.dir / "prod", *flags)
+    w.cli("init", "--dir", w.dir / "prod", "--feature-level", 4, *flags)
     toml, seeds = w.dir / "prod/admin.toml", json.dumps([wan(name) for name in SERVERS])
     toml.write_text(re.sub(r"seeds = \[[^]]*]", f"seeds = {seeds}", toml.read_text()))
     shutil.copy(toml, w.dir / "prod/fresh.toml")

@@ -2,18 +2,24 @@
 nothing (O2).
 Trigger: `settings set --feature-level 4` is refused (exit 1) while a server is down. It comes back,
 and ONE datagram of the refused command comes again; the level then rises, which can't be
-undone (O26). `control` leaves that out."""
+undone (O26). `control` leaves that out. The command and a1 are of 0.6.0, or the level would rise
+to 5 by itself. It does once a1 is upgraded, and the datagram then comes once more."""
+import os
 import socket
 import subprocess as sp
 from time import sleep
 
-from net import B, Net, sys, until, verdict
+from net import Net, sys, until, verdict
 
 with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
+    old = os.environ["LAST_RELEASE"] + "/build/bin/"
+    upgraded = n.argv["a1"]
+    n.argv["a1"] = [old + "spanclock-server" if str(word).endswith("/spanclock-server") else word
+                    for word in upgraded]
     n.up()
 
     def level():
-        return n.status()["settings"]["feature_level"]
+        return n.status().get("settings", {}).get("feature_level")
 
     until(lambda: level() == 3, 1, "not at level 3")
     n.kill("a3")
@@ -23,7 +29,7 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
     tap.settimeout(5)
     command = sp.Popen(
         [
-            B + "spanclock",
+            old + "spanclock",
             "settings",
             "set",
             "--feature-level",
@@ -38,11 +44,19 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
     until(lambda: command.wait() == 1, 0.1, "the command was not refused")
     n.start("a3")
     sleep(15)
-    if "control" not in sys.argv:
-        socket.socket(socket.AF_INET, socket.SOCK_DGRAM).sendto(
-            p[28:], (socket.inet_ntoa(p[16:20]), p[22] << 8 | p[23])
-        )
-    sleep(2)
-    verdict(
-        level() != 3, f"the command exited 1 (refused); 17 s later the feature level is {level()}"
-    )
+
+    def level_after_replay():
+        if "control" not in sys.argv:
+            socket.socket(socket.AF_INET, socket.SOCK_DGRAM).sendto(
+                p[28:], (socket.inet_ntoa(p[16:20]), p[22] << 8 | p[23])
+            )
+        sleep(2)
+        return level()
+
+    levels = [level_after_replay()]
+    n.kill("a1")
+    n.argv["a1"] = upgraded
+    n.start("a1")
+    until(lambda: level() == 5, 20)
+    levels.append(level_after_replay())
+    verdict(levels != [3, 5], f"the command was refused; later the feature levels are {levels}")

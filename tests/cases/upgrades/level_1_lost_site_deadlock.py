@@ -1,8 +1,9 @@
 """Right: a dead server can be removed (runbook, "Remove or replace a server"; O8, O15), and a
 refusal names a remedy that works.
 Trigger: a cluster that 0.2.0 laid out, still at feature level 1, loses one of its three sites for
-good. `member remove` says to raise the level first, and raising the level says to remove the member
-first. The control raises the level before the loss."""
+good under 0.6.0, and the other servers are then upgraded. `member remove` needs a higher level, so
+the rise must not wait for the dead members. The control loses the site after the rise."""
+import os
 import sys
 from pathlib import Path
 
@@ -26,17 +27,28 @@ with Net([3, 3, 3], hosts=[2, 1, 0], burst=4, remote=False, direct=True) as s:
         print(*words, "exits", r.returncode, r.stderr.strip()[:170])
         return r.returncode
 
+    def level():
+        return s.status().get("settings", {}).get("feature_level")
+
+    upgraded = {n: s.argv[n] for n in s.core}
+    old = os.environ["LAST_RELEASE"] + "/build/bin/spanclock-server"
+    for n, argv in upgraded.items():
+        s.argv[n] = [old if str(word).endswith("/spanclock-server") else word for word in argv]
     s.up(0.5)
-    until(lambda: s.status()["settings"]["feature_level"] == 1, 1, "not at level 1")
-    if control and do("settings", "set", "--feature-level", 2):
-        sys.exit(2)
-    s.off("c1", "c2", "c3")
-    sleep(2)
-    for _ in range(1 if control else 2):
-        for n in ("c1", "c2", "c3"):
-            do("member", "remove", n)
-        do("settings", "set", "--feature-level", 2)
-        do("recover", "--yes")
+    until(lambda: level() == 1, 1, "not at level 1")
+    lost = [] if control else ["c1", "c2", "c3"]
+    s.off(*lost)
+    for n in [n for n in upgraded if n not in lost]:
+        s.kill(n)
+        s.argv[n] = upgraded[n]
+        s.start(n)
+        sleep(1)
+    until(lambda: level() == 5, 20)
+    if control:
+        s.off("c1", "c2", "c3")
+        sleep(2)
+    for n in ("c1", "c2", "c3"):
+        do("member", "remove", n)
     st = s.status()
     left = [m["name"] for m in st["members"] if m["site"] == "c"]
     verdict(

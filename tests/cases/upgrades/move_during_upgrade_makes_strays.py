@@ -1,7 +1,8 @@
 """Right: servers may all move at once (docs/runbook.md), also in the middle of an upgrade, and
 commands then go on (O5).
 Trigger: an upgraded server has steered, and a change was noted. Then all move, and a server of
-0.6.0 steers. In the control they restart in place."""
+0.6.0 steers. In the control they restart in place. Only at feature level 4 does an upgraded server
+steer beside older ones."""
 
 import os
 import sys
@@ -13,7 +14,7 @@ from world import BIN, World, until, verdict
 SERVERS = ["s1", "s2", "s3"]
 with World() as w:
     w.bin = Path(os.environ["LAST_RELEASE"]) / "build/bin"
-    w.init(dict.fromkeys(SERVERS, "east"))
+    w.init(dict.fromkeys(SERVERS, "east"), "--feature-level", 4)
     w.start(*SERVERS)
     w.healthy()
     w.bin = BIN

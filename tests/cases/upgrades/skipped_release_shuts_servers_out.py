@@ -22,7 +22,8 @@ with World() as w:
 
     def kept() -> list[object]:
         status = w.status()
-        return [status[key] for key in ("era", "roster_version", "settings")]
+        members = [[one[key] for key in ("name", "site", "address")] for one in status["members"]]
+        return [status["era"], members, status["settings"] | {"feature_level": "rises by itself"}]
 
     def is_ignoring() -> bool:
         return any(member.get("rejected_packets") for member in w.status()["members"])
