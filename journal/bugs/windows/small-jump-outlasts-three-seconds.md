@@ -5,4 +5,4 @@
 **Cause.** The host's half-width is 0.46 ms, and its path has 0.3 ms of jitter. So every answer overlaps its span, and the jump looks like lucky packets. The span only slides to the news once an edge is 2 s old.
 [The manual](../../../docs/clocks.md#when-all-clocks-jump-together) allows about 4 s for such an error. No fix was tried.
 
-**Test.** The open case `small-jump-outlasts-three-seconds`.
+**Test.** The open case `small-jump-outlasts-three-seconds`. That seed lost its trigger when packets changed, so 70 hosts now jump on such a path. One was still wrong at each of 60 seeds.
