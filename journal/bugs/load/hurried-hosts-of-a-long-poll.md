@@ -21,4 +21,11 @@ all servers were stopped for 7 s. Hosts then passed 5 ms after the return in 9 o
 
 Hurrying only hosts that have heard of a pace failed the flood in 16 of 16 seeds at 2000, since some hear nothing. Retrying silence at 500 ms failed it in 4 of 16.
 
+**It came back, and one lucky seed hid that.** The test failed when scopes got their own steerers. But a model that traced it found that the code before them failed too, at four of five fresh seeds.
+
+- **Cause.** A server judges the network in trials of two periods, and took the period to be the cluster's poll. So for 4 s after its start it named no pace, while its interface dropped up to 40% of the packets.
+  Hosts' votes came through 58 ms of queue, and the first pins were up to 14 ms wide.
+- **Rule.** While a server wants its hosts' time, it takes their period to be the one that they then keep.
+- **Gain.** One of six seeds passed before. Nine of nine do now, and no read passes 3.0 ms, where it was 6.5. At a `poll_ms` of 5000, one seed went from 6.7 ms to 3.4.
+
 Tests: `tests/sim/faults/load/hurried-hosts-of-a-long-poll.toml`, and `flood-at-a-long-poll`.
