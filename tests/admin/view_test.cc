@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tools/admin/expected.h"
+#include "tools/admin/scopes.h"
 
 namespace sc {
 namespace {
@@ -38,6 +39,19 @@ TEST(View, NamesNoRemedyForAScopeWhileTheClusterHasNoTimeEither) {
   EXPECT_EQ(summarize_waits(view).size(), 2);
   for (auto& [id, status] : view.statuses) status.span.reset();
   EXPECT_TRUE(summarize_waits(view).empty());
+}
+
+TEST(View, SaysThatACutOffScopeLacksOnlyAPermit) {
+  ClusterView view = two_sites();
+  view.roster.settings.feature_level = kBasePinsLevel;
+  ServerStatus& steerer = view.statuses[id_of("w1")];
+  steerer.steering.front().ticket = 1;
+  steerer.wait = {"only 3 of 6 servers answer"};
+  EXPECT_FALSE(wait_of(own_scopes(view).at(1)));
+  for (auto& [id, status] : view.statuses) status.steering.front().steered = false;
+  EXPECT_THAT(wait_of(own_scopes(view).at(1)).value().why, HasSubstr("has no permit"));
+  view.roster.settings.feature_level = kOwnScopesLevel;
+  EXPECT_FALSE(wait_of(own_scopes(view).at(1)));
 }
 
 TEST(View, ASiteIsAsWideAsItsWidestServer) {

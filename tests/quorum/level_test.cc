@@ -1,5 +1,8 @@
 // The feature level, and a damaged disk.
 
+#include <bit>
+
+#include "common/wire/codec.h"
 #include "story.h"
 
 namespace sc::test {
@@ -27,6 +30,47 @@ TEST(FeatureLevel, AServerThatWasRolledBackTooLateTakesNoPartAndKeepsItsDisk) {
   EXPECT_EQ(world.quorum(2).standing(), Standing::catching_up);
   EXPECT_THAT(world.wait_of(2), HasSubstr("upgrade this server"));
   EXPECT_EQ(world[2].disk, disk);
+}
+
+// Server 2 says that it offers only level 4. The steerer is asked to rise for `length`.
+uint32_t level_beside_an_older_server(Story& world, Duration length) {
+  world.passes = [&](const Packet& packet) {
+    auto ack = packet.as<quorum::Ack>();
+    if (packet.from != 2 || !ack) return true;
+    ack->feature_level = kOwnScopesLevel;
+    Decoder decoder(ByteView(packet.bytes).subspan(kHeaderSize));
+    quorum::Envelope envelope;
+    decoder(envelope);
+    Bytes body = encode(envelope);
+    append(body, encode(quorum::Message{*ack}));
+    quorum::PathMark mark;
+    mark.hallmark = 1;
+    Packet older = packet;
+    older.bytes = seal(Channel::server, world.keys.cluster, world.keys.server.front(), body,
+                       std::bit_cast<uint64_t>(mark));
+    world.after(100us, [&world, older] { world.deliver(older); });
+    return false;
+  };
+  world.run(500ms);
+  for (Duration spent{}; spent < length; spent += 50ms) {
+    if (const auto steerer = world.steerer(); steerer && steerer != 2U) world.rise(*steerer);
+    world.run(50ms);
+  }
+  return world.quorum(world.leader()).roster()->settings.feature_level;
+}
+
+TEST(FeatureLevel, StaysWhileAnOlderServerCanSteer) {
+  Story world({.members = 3});
+  EXPECT_EQ(level_beside_an_older_server(world, 10s), kFoundingLevel);
+  EXPECT_EQ(world.leader(), 2);
+}
+
+TEST(FeatureLevel, RisesOnceAnOlderServerHasBeenSilentForThreeSeconds) {
+  Story world({.members = 3});
+  EXPECT_EQ(level_beside_an_older_server(world, 1s), kFoundingLevel);
+  world.kill(2);
+  EXPECT_EQ(level_beside_an_older_server(world, 2s), kFoundingLevel);
+  EXPECT_EQ(level_beside_an_older_server(world, 3s), kBasePinsLevel);
 }
 
 TEST(DamagedDisk, IsReportedUntilItHasBeenReplaced) {

@@ -53,8 +53,12 @@ def expect_kept(before: Any, after: Any) -> None:
     for key in ("name", "site", "address", "wan_address"):
         expect([member[key] for member in after["members"]] ==
                [member[key] for member in before["members"]], f"each member keeps its {key}")
-    expect(after["settings"] | before["settings"] == after["settings"], "the settings are kept")
-    expect(after["roster_version"] == before["roster_version"], "so is the roster's version")
+    level = {"feature_level": after["settings"]["feature_level"]}
+    risen = level["feature_level"] > before["settings"].get("feature_level", 1)
+    expect(after["settings"] | before["settings"] | level == after["settings"],
+           "the settings are kept")
+    expect(after["roster_version"] == before["roster_version"] or
+           (risen and level["feature_level"] == 5), "so is the roster's version, but for the rise")
     expect(after["epoch"] > before["epoch"], "the epoch rises")
 
 
@@ -167,20 +171,17 @@ class Nodes:
                 reads.setdefault(scope, []).extend(rows)
 
 
-def raise_level(nodes: Nodes, release: Path, unmasked: list[str], level: int = 0) -> None:
-    """By default, to the one that the servers offer. The same sites stay unmasked."""
-    before = nodes.ask(release, "status")
-    (offered,) = {member["feature_level"] for member in before["members"]}
-    level = level or offered
-    expect(before["settings"]["feature_level"] < level, "the servers offer a higher level")
-    nodes.ask(release, "settings", "set", "--feature-level", str(level))
+def expect_rise(nodes: Nodes, release: Path, unmasked: list[str]) -> None:
+    """To the level that the servers offer, with no command. The same sites stay unmasked."""
+    (offered,) = {member["feature_level"] for member in nodes.ask(release, "status")["members"]}
+    eventually(lambda: nodes.ask(release, "settings", "show")["feature_level"] == offered,
+               f"the level rises to {offered}")
     nodes.await_health(release)
     after = nodes.ask(release, "status")
-    expect(after["settings"]["feature_level"] == level, f"the level is {level}")
     expect(after["settings"]["unmasked_sites"] == unmasked, f"the settings list {unmasked}")
-    for status in (before, after):
-        expect([site["name"] for site in status["sites"] if site["unmasked"]] == unmasked,
-               f"{unmasked} are unmasked")
+    expect([site["name"] for site in after["sites"] if site["unmasked"]] == unmasked,
+           f"{unmasked} are unmasked")
+    expect(all(scope["steered"] for scope in after["scopes"]), "each scope steers itself")
 
 
 def expect_refusal(nodes: Nodes, release: Path, words: str, *arguments: str) -> None:

@@ -9,7 +9,8 @@ import time
 from pathlib import Path
 
 from live import expect
-from nodes import Nodes, Reads, eventually, expect_kept, judge, laid_out, raise_level
+from nodes import (Nodes, Reads, eventually, expect_kept, expect_refusal, expect_rise, judge,
+                   laid_out)
 from utc_reference import stand_in_for_chronyd
 
 OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
@@ -31,7 +32,8 @@ def give_a_history(nodes: Nodes, sites_of_one: list[str]) -> None:
               "--floor", "a,b,0.0001", "--floor", "a,c,0.0001", "--utc-references", "s1")
     if LEVEL == OWN_SCOPES_LEVEL:
         nodes.await_health(OLD)
-        raise_level(nodes, OLD, sites_of_one)
+        nodes.ask(OLD, "settings", "set", "--feature-level", str(LEVEL))
+        expect_rise(nodes, OLD, sites_of_one)
     for name, host in nodes.hosts.items():
         for option in ("--utc", f"--scope={REGION}", "--scope=site"):
             eventually(lambda: run(OLD, "now", option, "--page", host["page"]),
@@ -76,13 +78,46 @@ def roll(nodes: Nodes, release: Path, names: list[str]) -> None:
 
 
 def change_while_mixed(nodes: Nodes) -> None:
-    """Each release steers a change that the other's command asks for."""
-    for steerer, asker, poll_ms in (("s1", OLD, 12), ("s3", THIS, 10)):
+    """Each release's command asks for a change. At level 4 the other release steers it, and below
+    that only the old one steers."""
+    upgraded = "s1"
+    if LEVEL < OWN_SCOPES_LEVEL:
+        expect_refusal(nodes, THIS, "until every server is upgraded", "steer", "transfer", upgraded)
+        expect_refusal(nodes, THIS, "upgrade it first", "settings", "set", "--feature-level", "5")
+        expect_refusal(nodes, THIS, "unfinished", "settings", "set", "--feature-level", "4")
+        upgraded = "s3"
+    else:
+        expect_refusal(nodes, THIS, "level 4", "settings", "set", "--feature-level", "5")
+    for steerer, asker, poll_ms in ((upgraded, OLD, 12), ("s3", THIS, 10)):
         nodes.ask(asker, "steer", "transfer", steerer)
         nodes.ask(asker, "settings", "set", "--poll-ms", str(poll_ms))
         for release in (OLD, THIS):
             expect(nodes.ask(release, "settings", "show")["host_poll_ns"] == poll_ms * 10**6,
                    "both releases show the change")
+
+
+def finish_late(nodes: Nodes, last: str, sites_of_one: list[str]) -> None:
+    """The last old server stays down until the level has risen, and returns before its upgrade."""
+    expect(nodes.ask(THIS, "steer", "transfer")["steerer"] == last, f"{last} goes on steering")
+    expect(nodes.ask(THIS, "settings", "show")["feature_level"] == LEVEL, "the level has stayed")
+    nodes.stop(last)
+    eventually(lambda: '"feature_level":5' in
+               nodes.admin(THIS, "settings", "show", "--json").stdout.replace(" ", ""),
+               "the level rises")
+    nodes.start(OLD, last)
+    eventually(lambda: "this release offers 4" in nodes.log(last), f"{last} logs why it waits")
+    for asker in (OLD, THIS):
+        eventually(lambda: "upgrade this server" in nodes.admin(asker, "status").stdout,
+                   "`status` says what to do")
+    time.sleep(1)  # under load in this mixture
+    nodes.stop(last)
+    nodes.start(THIS, last)
+    nodes.await_health(THIS)
+    expect_rise(nodes, THIS, sites_of_one)
+    for release in (OLD, THIS):
+        roll(nodes, release, ["h1", "h3"])
+    expect(nodes.ask(THIS, "settings", "set", "--feature-level", "4")["feature_level"] == 5,
+           "asking for level 4 changes nothing")
 
 
 def upgrade(servers: int, sites_of_one: list[str]) -> None:
@@ -97,12 +132,17 @@ def upgrade(servers: int, sites_of_one: list[str]) -> None:
             roll(nodes, THIS, first)
             change_while_mixed(nodes)
             before = nodes.ask(OLD, "status")
+            # A server can go back only while an old one still runs.
+            last = "s3"
+            others = [name for name in others if name != last]
             roll(nodes, THIS, others)
             roll(nodes, OLD, first + others)
             roll(nodes, THIS, others + first)
-            expect_kept(before, nodes.ask(THIS, "status"))
             if LEVEL < OWN_SCOPES_LEVEL:
-                raise_level(nodes, THIS, sites_of_one)
+                finish_late(nodes, last, sites_of_one)
+            else:
+                roll(nodes, THIS, [last])
+            expect_kept(before, nodes.ask(THIS, "status"))
             new_stamp = str(nodes.stamp(THIS))
         expect(nodes.ask(THIS, "status")["era"] == before["era"], "the era goes on")
         expect(run(THIS, "utc", "convert", "--log", nodes.folder / "archive", old_stamp) == old_utc,

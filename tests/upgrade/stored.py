@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from live import expect
-from nodes import Nodes, eventually, expect_kept, expect_refusal, nodes_in, raise_level
+from nodes import Nodes, eventually, expect_kept, expect_refusal, expect_rise, nodes_in
 
 THIS = Path(sys.argv[1]).resolve() / "bin"
 SAMPLES = Path(__file__).resolve().parents[1] / "formats"
@@ -52,14 +52,14 @@ def restored(release: Path, ran: bool) -> Iterator[Nodes]:
 
 def found(release: Path) -> None:
     with restored(release, ran=False) as nodes:
-        nodes.ask(THIS, "found")
-        nodes.await_health(THIS)
         if nodes.ask(THIS, "settings", "show")["feature_level"] == 1:
             expect_refusal(nodes, THIS, "--feature-level", "settings", "set",
                            "--unmasked-site", "east")
             expect_refusal(nodes, THIS, "--feature-level", "member", "add", "d1", "--site", "d",
                            "--address", "127.77.0.5:27350", "--no-files")
-        raise_level(nodes, THIS, unmasked=["west"])
+        nodes.ask(THIS, "found")
+        nodes.await_health(THIS)
+        expect_rise(nodes, THIS, unmasked=["west"])
 
 
 def go_on(release: Path) -> None:
@@ -84,7 +84,7 @@ def go_on(release: Path) -> None:
         after = nodes.ask(THIS, "status")
         expect_kept(before, after)
         expect(after["era"] > before["era"], "a later era has begun")
-        raise_level(nodes, THIS, unmasked=before["settings"].get("unmasked_sites", []))
+        expect_rise(nodes, THIS, unmasked=before["settings"].get("unmasked_sites", []))
 
 
 def convert(used: Path) -> None:

@@ -22,6 +22,7 @@ struct OwnScope {
   std::vector<std::string> silent;  // its members that don't answer
   bool in_reach = false;            // any of them does
   bool steered = false;             // by any voter's account
+  bool lacks_permit = false;        // its steerer gets no frames of the cluster
 
   ScopeKey key() const { return {summary.kind, id_of(summary.name)}; }
   std::string title() const;  // "site east"
