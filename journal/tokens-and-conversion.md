@@ -47,7 +47,12 @@ With 26 ms one way and 4 back, 16 accounts in each region, these were the median
 | 0.9 to 1.5 ms | 64 to 68 ms | 34 to 47 ms | 223 to 250 ms |
 
 The judge sees only balances, counts of entries and the machine's own clock. With the conversion or the waits taken out, it found a cycle within the first 2 s in seven runs of seven.
-With only the local commit's wait taken out it found none in 24 s: that wait is short, and the conversion's bounds usually cover it. The argument needs that wait, but this test doesn't show it.
+With only the local commit's wait taken out it found none in 24 s. Another model, as reviewer, found why: while widths are steady, the converted bounds of any later token reach up to the region's `latest`,
+which is the commit's stamp. So the reader counts the commit as too near, and never misses it. Only a span that narrows between the commit and the conversion shows the lack of that wait.
+`tests/shards/narrowing.cc` does that on fake clocks, from 20 ms to 0.1.
+
+The reviewer also converted some hundreds of tokens again and again, on two hosts of nine real servers with lopsided routes, and looked for two results that don't overlap.
+It went through a power cut of a site, a reboot of a region's servers, a replaced page, a change of regions and its undoing, and a new era. There were none in about 150,000 conversions. Stamps from before the new era were refused.
 
 ## Remote handles
 

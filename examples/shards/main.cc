@@ -13,7 +13,8 @@ void serve(int fd, shards::Shard& shard, const std::string& name,
   shards::Session session(shard, name, addresses);
   try {
     while (true) client.send(session.answer(client.receive()));
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the client has gone
+  } catch (const std::exception&) {  // the other end has gone
+    session.settle();
   }
 }
 
@@ -32,7 +33,8 @@ int main(int argc, char** argv) try {
     return 2;
   }
   // Threads may use it until the process has ended.
-  static auto& shard = *new shards::Shard(words[1]);
+  static auto& shard =
+      *new shards::Shard(*new spanclk::Clock, *new spanclk::Clock(nullptr, words[1].c_str()));
   const int listener = shards::listen_at(addresses.at(words[0]));
   std::cerr << "ready\n";
   while (true) {

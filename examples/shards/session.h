@@ -1,10 +1,12 @@
 #pragma once
 
 // One connection to a shard. For a client it coordinates transactions, and for another shard's
-// coordinator it takes part in them. An account's name is "SHARD/ANYTHING".
+// coordinator it takes part in them. An account's name is "SHARD/ANYTHING", and a transaction's
+// "COORDINATOR/ID".
 
 #include <set>
 #include <sstream>
+#include <thread>
 
 #include "lines.h"
 #include "shard.h"
@@ -33,28 +35,64 @@ class Session {
     if (verb == "lock" && words.size() == 1 && !held_.contains(words[0]))
       return text(held_.emplace(words[0], shard_->lock(words[0])).first->second.balance());
     if (verb == "unlock" && words.size() == 1) return std::to_string(held_.erase(words[0]));
-    if (verb == "commit" && words.size() == 3 && held_.contains(words[0])) {
-      const spanclk::Time time{spanclk::Duration{number<int64_t>(words[2])}};
-      auto account = std::move(held_.extract(words[0]).mapped());
-      return text(shard_->commit_global(account, number<int64_t>(words[1]), time));
+    if (verb == "prepare" && words.size() == 3 && !prepared_.contains(words[0])) {
+      const auto amount = number<int64_t>(words[2]);
+      prepared_.emplace(words[0], Prepared{shard_->lock(words[0]), words[1], amount});
+      return "prepared";
     }
+    if (verb == "commit" && words.size() == 2 && prepared_.contains(words[0]))
+      return commit(words[0], words[1]);
     if (verb == "read-at" && words.size() == 2) {
       const auto balance = shard_->read_at(words[0], words[1]);
       return balance ? text(*balance) : kTooNear;
     }
+    // From a shard that has lost its link to this coordinator.
+    if (verb == "outcome" && words.size() == 1) {
+      const auto time = shard_->decide(words[0], std::nullopt);
+      return time ? text(*time) : kAborted;
+    }
     throw std::invalid_argument("say `move FROM TO AMOUNT` or `read ACCOUNT...`");
   } catch (const std::exception& error) {
-    links_.clear();  // which frees the locks that they hold
+    links_.clear();  // so that the other ends settle, and free their locks
     return std::string(kError) + error.what();
   }
 
+  // After the connection has ended. The other account of a prepared transfer may have committed,
+  // so this one stays locked until its coordinator gives the outcome.
+  void settle() {
+    held_.clear();
+    while (!prepared_.empty()) {
+      const std::string account = prepared_.begin()->first;
+      const std::string transaction = prepared_.begin()->second.transaction;
+      try {
+        send("outcome", transaction);
+        if (const std::string outcome = receive({transaction}).substr(1); outcome != kAborted)
+          commit(account, outcome);
+        prepared_.erase(account);
+      } catch (const std::exception&) {
+        links_.clear();
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      }
+    }
+  }
+
  private:
+  struct Prepared {
+    Shard::Locked account;
+    std::string transaction;
+    int64_t amount = 0;
+  };
+
+  static constexpr const char* kAborted = "aborted";
   static constexpr const char* kError = "error: ";
   static constexpr const char* kTooNear = "too-near";
   static constexpr int kTriesWithoutLocks = 2;
 
   static std::string text(const Balance& balance) {
     return std::to_string(balance.entries) + ':' + std::to_string(balance.amount);
+  }
+  static std::string text(spanclk::Time time) {
+    return std::to_string(time.time_since_epoch().count());
   }
   static std::string shard_of(const std::string& account) {
     return account.substr(0, account.find('/'));
@@ -68,11 +106,28 @@ class Session {
                                          : shard_->commit_local(second, first, amount);
       return "local " + text(left) + ' ' + text(got);
     }
-    lock({from, to});
-    const int64_t time = shard_->global_stamp().id.time.time_since_epoch().count();
-    send("commit", from, std::to_string(-amount) + ' ' + std::to_string(time));
-    send("commit", to, std::to_string(amount) + ' ' + std::to_string(time));
-    return "global" + receive({from, to});
+    const std::string transaction = name_ + '/' + shard_->global_stamp().id.text();
+    for (const auto& [account, change] : std::map{std::pair{from, -amount}, {to, amount}}) {
+      send("prepare", account, transaction + ' ' + std::to_string(change));
+      receive({account});
+    }
+    const auto time = shard_->decide(transaction, shard_->global_stamp().id.time);
+    if (!time) throw std::runtime_error("a link broke, so nothing was moved");
+    try {
+      for (const std::string& account : {from, to}) send("commit", account, text(*time));
+      return "global" + receive({from, to});
+    } catch (const std::exception&) {
+      links_.clear();
+      return "committed";  // each shard will learn that, but its balance is not known here
+    }
+  }
+
+  std::string commit(const std::string& account, const std::string& stamp) {
+    const spanclk::Time time{spanclk::Duration{number<int64_t>(stamp)}};
+    Prepared& prepared = prepared_.at(account);
+    const Balance balance = shard_->commit_global(prepared.account, prepared.amount, time);
+    prepared_.erase(account);
+    return text(balance);
   }
 
   // An account that is busy all the time always has a commit near the instant, so then it locks.
@@ -83,7 +138,11 @@ class Session {
       const std::string balances = receive(accounts);
       if (balances.find(kTooNear) == std::string::npos) return "snapshot" + balances;
     }
-    const auto locked = lock(accounts);
+    std::map<std::string, std::string> locked;  // each account's balance
+    for (const std::string& account : std::set(accounts.begin(), accounts.end())) {
+      send("lock", account);
+      locked[account] = receive({account});
+    }
     std::string balances;
     for (const std::string& account : accounts) {
       balances += locked.at(account);
@@ -91,16 +150,6 @@ class Session {
     }
     receive(accounts);
     return "locked" + balances;
-  }
-
-  // Gives each account's balance.
-  std::map<std::string, std::string> lock(const Words& accounts) {
-    std::map<std::string, std::string> balances;
-    for (const std::string& account : std::set(accounts.begin(), accounts.end())) {
-      send("lock", account);
-      balances[account] = receive({account});
-    }
-    return balances;
   }
 
   Lines& link_to(const std::string& account) {
@@ -125,8 +174,10 @@ class Session {
   Shard* shard_;
   std::string name_;
   Addresses addresses_;
-  std::map<std::string, Lines> links_;         // to the shards, this one too
-  std::map<std::string, Shard::Locked> held_;  // for the coordinator at the other end
+  std::map<std::string, Lines> links_;  // to the shards, this one too
+  // By account, for the coordinator at the other end.
+  std::map<std::string, Shard::Locked> held_;
+  std::map<std::string, Prepared> prepared_;
 };
 
 }  // namespace shards

@@ -52,13 +52,23 @@ class Shard {
     std::vector<Entry>* entries_;
   };
 
-  explicit Shard(const std::string& scope) : region_(nullptr, scope.c_str()) {}
+  // Both clocks must outlive it.
+  Shard(const spanclk::Clock& cluster, const spanclk::Clock& region)
+      : cluster_(&cluster), region_(&region) {}
 
-  spanclk::Token global_stamp() const { return cluster_.next_token(); }
+  spanclk::Token global_stamp() const { return cluster_->next_token(); }
+
+  // The outcome of a transaction that this shard coordinates: its stamp, or nothing if it is
+  // aborted. The first `proposal` stands.
+  std::optional<spanclk::Time> decide(const std::string& transaction,
+                                      std::optional<spanclk::Time> proposal) {
+    const std::scoped_lock all(mutex_);
+    return outcomes_.try_emplace(transaction, proposal).first->second;
+  }
 
   // Take several in the order of their names, so that no two transactions wait for each other.
   Locked lock(const std::string& name) {
-    std::unique_lock all(accounts_mutex_);
+    std::unique_lock all(mutex_);
     Account& account = accounts_[name];
     all.unlock();
     return Locked(account);
@@ -66,15 +76,15 @@ class Shard {
 
   // A transaction within the region waits only for the region's narrow span.
   std::pair<Balance, Balance> commit_local(Locked& from, Locked& to, int64_t amount) {
-    const spanclk::Time time = region_.next_id().time;
-    region_.wait_past(time);
+    const spanclk::Time time = region_->next_id().time;
+    region_->wait_past(time);
     return {from.add(-amount, false, time), to.add(amount, false, time)};
   }
 
   // The second phase of one across regions. It can't be refused, and so waits out any refusal of
   // the clock. The message's journey hides some or all of this wait.
   Balance commit_global(Locked& account, int64_t amount, spanclk::Time time) {
-    cluster_.wait_past(time);
+    cluster_->wait_past(time);
     return account.add(amount, true, time);
   }
 
@@ -82,10 +92,10 @@ class Shard {
   // near that instant that nobody can tell which came first. To guess would let a snapshot hold a
   // commit of one region, and lack one that had ended before it in another.
   std::optional<Balance> read_at(const std::string& name, const std::string& token) {
-    const spanclk::Span in_cluster = cluster_.convert(token);
-    cluster_.wait_past(in_cluster.latest);  // a commit that locks after this is after the instant
+    const spanclk::Span in_cluster = cluster_->convert(token);
+    cluster_->wait_past(in_cluster.latest);  // a commit that locks after this is after the instant
     const Locked account = lock(name);
-    const spanclk::Span in_region = region_.convert(token);
+    const spanclk::Span in_region = region_->convert(token);
     for (const Entry& entry : std::views::reverse(*account.entries_)) {
       const spanclk::Span& instant = entry.global ? in_cluster : in_region;
       if (entry.time <= instant.earliest) return entry.balance;
@@ -95,10 +105,11 @@ class Shard {
   }
 
  private:
-  spanclk::Clock cluster_;
-  spanclk::Clock region_;
-  std::mutex accounts_mutex_;
+  const spanclk::Clock* cluster_;
+  const spanclk::Clock* region_;
+  std::mutex mutex_;  // for the two maps
   std::map<std::string, Account> accounts_;
+  std::map<std::string, std::optional<spanclk::Time>> outcomes_;
 };
 
 }  // namespace shards

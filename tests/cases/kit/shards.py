@@ -23,6 +23,9 @@ class Ledger:
         self.errors: list[str] = []
         self.places: dict[str, tuple[str, int]] = {}
         self.over = False
+        self.clients = 2 * [self.local_commits] + [self.global_commit] + 6 * [self.snapshot]
+        self.breaks = 0.0  # the chance that a message between the shards breaks their connection
+        self.total = 0  # of all balances, at the end
 
     def run(self, meanwhile: Callable[[], object]) -> None:
         """Returns once `meanwhile` has, and every transaction has ended."""
@@ -45,15 +48,22 @@ class Ledger:
                 stderr=subprocess.PIPE,
             )
             assert shard.stderr and shard.stderr.readline() == b"ready\n"
-        kinds = 2 * [self.local_commits] + [self.global_commit] + 6 * [self.snapshot]
-        clients = asyncio.gather(*map(self.client, kinds))
+        clients = asyncio.gather(*map(self.client, self.clients))
         await asyncio.to_thread(meanwhile)
         self.over = True
         await clients
+        self.breaks = 0.0
+        shard = await asyncio.open_connection(*self.places[REGIONS[0]])
+        await self.ask(shard, "read", [x for y in REGIONS for x in self.pick(y, self.accounts)])
+        self.total = sum(amount for _, amount in self.record[-1].seen.values())
+        shard[1].close()
 
     def link(self, near: str, far: str) -> Callable[..., Awaitable[None]]:
         async def carry(source: Stream, sink: Stream, delay_ms: float) -> None:
             while data := await source[0].read(4096):
+                if random.random() < self.breaks:
+                    source[1].close()
+                    break
                 asyncio.get_running_loop().call_later(delay_ms / 1000, sink[1].write, data)
             asyncio.get_running_loop().call_later(delay_ms / 1000, sink[1].close)
 
@@ -100,7 +110,7 @@ class Ledger:
         answer = (await shard[0].readline()).decode()
         ended = time.monotonic_ns()
         kind, *balances = answer.split()
-        if kind == "error:":
+        if kind in ("error:", "committed"):
             self.errors.append(answer)
             return
         pairs = (balance.split(":") for balance in balances)

@@ -1,7 +1,8 @@
 """Right: what clients see of examples/shards is strictly serializable, although local commits are
 stamped in their own region's scope. With its conversion or its waits taken out, it is not.
 Trigger: lopsided routes set the regions' times apart. The steerer is killed, an agent restarts,
-and the regions' clocks are cut off from each other for a while. The control has no faults."""
+and the regions' clocks are cut off from each other for a while. The control has no faults.
+Last, connections between the shards break at random, and every transfer must be whole or undone."""
 
 import statistics
 import sys
@@ -49,6 +50,14 @@ def is_caught(w: World, part: str) -> bool:
     return False
 
 
+def money_made(w: World) -> int:
+    ledger = Ledger(w, "build/examples/shard", DELAY_MS, accounts=6)
+    ledger.clients = 8 * [ledger.global_commit]
+    ledger.breaks = 0.2
+    ledger.run(lambda: until(lambda: len(ledger.errors) >= 40, 30, "too few links broke"))
+    return ledger.total
+
+
 with World(relayed=True) as w:
     for near, far in (REGIONS, REGIONS[::-1]):
         w.delays |= {
@@ -67,5 +76,7 @@ with World(relayed=True) as w:
         print(f"{kind}: {len(took)}, median {statistics.median(took or [0]):.1f} ms")
     if found := anomaly(sound.record):
         verdict(True, found)
+    if "control" not in sys.argv and (made := money_made(w)):
+        verdict(True, f"after links broke, the balances add up to {made}")
     missed = [x for x in ("conversion", "wait") if not is_caught(w, x)]
     verdict(missed, f"{len(sound.errors)} errors; the record shows nothing wrong without {missed}")
