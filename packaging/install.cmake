@@ -67,5 +67,6 @@ install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples scenarios ${here}/helm
         DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock USE_SOURCE_PERMISSIONS)
 install(FILES ${here}/prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock)
+install(FILES ${here}/grafana/spanclock.json DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock/grafana)
 
 include(${here}/deb/packages.cmake)

@@ -1,22 +1,23 @@
 #!/usr/bin/env python3
-"""Checks the alert rules, and a live cluster's metrics, with promtool.
+"""Checks the alert rules, and a live cluster's metrics, with promtool. Checks the dashboard with
+the Prometheus in promtool's folder.
 
 Usage: check_prometheus.py PROMTOOL PROGRAMS_FOLDER
 """
 
+import contextlib
 import re
 import subprocess
 import sys
 import time
 import tomllib
-import urllib.request
 from pathlib import Path
 
+from dashboard import DIRECT, check_dashboard, prometheus
 from live import expect, local_cluster
 
 ROOT = Path(__file__).resolve().parents[2]
 RULES = ROOT / "packaging" / "prometheus"
-DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def scrape(url: str, wanted: str = "spanclock_server_half_width_seconds") -> str:
@@ -35,9 +36,11 @@ def scrape(url: str, wanted: str = "spanclock_server_half_width_seconds") -> str
 def main(promtool: str, programs: str) -> None:
     subprocess.run([promtool, "check", "rules", RULES / "alerts.yml"], check=True)
     subprocess.run([promtool, "test", "rules", RULES / "alerts_test.yml"], check=True)
-    with local_cluster(Path(programs).resolve()) as (cluster, joiner):
+    with contextlib.ExitStack() as stack:
+        cluster, joiner = stack.enter_context(local_cluster(Path(programs).resolve()))
         urls = [server["status_page"] for server in cluster.manifest["servers"]]
         urls.append(f"http://{tomllib.loads(joiner.read_text())['http']}/")
+        address = stack.enter_context(prometheus(Path(promtool).with_name("prometheus"), urls))
         texts = [scrape(url) for url in urls]
         steerer = cluster.admin("status")["steerer"]
         steering = next(s for s in cluster.manifest["servers"] if s["name"] == steerer)
@@ -48,6 +51,7 @@ def main(promtool: str, programs: str) -> None:
         texts.append(scrape(urls[0], "scope_steered{"))
         with cluster.with_reference():
             texts += [scrape(urls[0], "utc_offset_seconds"), cluster.run("metrics", "--page", page)]
+        check_dashboard(address)
     for text in texts:
         subprocess.run([promtool, "check", "metrics"], input=text, text=True, check=True)
 
