@@ -147,6 +147,53 @@ TEST_F(Init, WarnsOfAPlacementThatOneSiteCanStop) {
   EXPECT_EQ(init("aaabbbccc", {"--utc-references", "s1,s4,s7"}).err, "");
 }
 
+TEST_F(Init, WarnsOfAZoneThatHasHalfOfASite) {
+  const auto zoned = [&](std::string_view sites, const Words& zones) {
+    Words flags;
+    for (const std::string& zone : zones) flags.insert(flags.end(), {"--zone", zone});
+    return init(sites, flags);
+  };
+  EXPECT_TRUE(ended(zoned("aaa", {"x,s1,s3", "y,s2"}), 0, "zone x, which has 2 of its 3 servers"));
+  EXPECT_TRUE(ended(zoned("aaaa", {"x,s1,s3", "y,s2", "z,s4"}), 0, "2 of its 4 servers (s1, s3)"));
+  EXPECT_TRUE(ended(zoned("aaa", {"x,s1", "y,s2"}), 0, "none is given for s3"));
+  for (const Ran& sound : {zoned("aaa", {}), zoned("aaaaa", {"x,s1,s2", "y,s3,s4", "z,s5"}),
+                           zoned("aaabbbc", {"x,s1,s4", "y,s2,s5", "z,s3,s6"})}) {
+    EXPECT_EQ(sound.code, 0);
+    EXPECT_THAT(sound.err, Not(HasSubstr("zone")));
+  }
+  EXPECT_TRUE(ended(zoned("aaa", {"x,s9"}), 2, "no server is named 's9'"));
+  EXPECT_TRUE(ended(zoned("aaa", {"x,s1", "y,s1"}), 2, "has a zone already"));
+
+  const std::string description =
+      "server = [{name = 's1', site = 'a', zone = 'x', address = '127.0.0.1'},\n"
+      "          {name = 's2', site = 'a', zone = 'x', address = '127.0.0.2'}]\n";
+  must(replace_file(folder / "cluster.toml", as_bytes(description), Sync::none));
+  EXPECT_TRUE(ended(spanclock({"init", "--dir", folder / "c", "--from", folder / "cluster.toml"}),
+                    0, "the loss of zone x"));
+}
+
+TEST_F(Init, ExposesHttpOnlyIfAskedAndThenForLaterServersToo) {
+  for (const auto& [prefix, flags, expected] :
+       {std::tuple<std::string, Words, std::string>{"192.0.2.{}", {}, "127.0.0.1:7342"},
+        {"192.0.2.{}", {"--expose-http"}, "0.0.0.0:7342"},
+        {"[2001:db8::{}]:7340", {"--expose-http"}, "[::]:7342"}}) {
+    const TempFolder dir;
+    const Layout layout(dir / "c");
+    const auto address = [&](int n) { return fmt::format(fmt::runtime(prefix), n); };
+    Words words{"init", "--dir", layout.folder()};
+    for (const int n : {1, 2})
+      words.insert(words.end(), {"--server", fmt::format("s{},a,{}", n, address(n))});
+    words.insert(words.end(), flags.begin(), flags.end());
+    ASSERT_TRUE(ended(spanclock(words), 0));
+    const auto members = must(servers_in(layout));
+    Member joiner = members.front();
+    joiner.name = "s3";
+    must(lay_out_joiner(layout, joiner, members));
+    for (const char* name : {"s1", "s3"})
+      EXPECT_EQ(must(load_server_config(layout.server_config(name))).http->text(), expected);
+  }
+}
+
 TEST_F(Init, WarnsOfAPlacementThatOneCutSplitsEvenly) {
   EXPECT_TRUE(
       ended(init("aaabbbcccddd"), 0, "between a, b and the rest splits the servers evenly"));

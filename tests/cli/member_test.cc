@@ -19,6 +19,30 @@ TEST(Member, ChangesAreSafeToRepeatButASlipIsCaught) {
   EXPECT_THAT(cluster.members(), ElementsAre("s1", "s3", "s4"));
 }
 
+TEST(Member, AddingShowsWhatANewSiteDoesToEveryonesWait) {
+  const TestCluster cluster({.hosts = 0});
+  const auto trying = [&](const char* site, const Words& more = {}) {
+    Words words{"member", "add", "s4", "--site", site, "--dry-run"};
+    words.insert(words.end(), more.begin(), more.end());
+    return cluster.admin(words);
+  };
+  const auto far = trying("far", {"--round-trip", "a,far,200", "--json"}).json();
+  EXPECT_EQ(far.at("added"), false);
+  const auto& old_site = far.at("commit_waits").at("sites").at(0);
+  EXPECT_EQ(old_site.at("name"), "a");
+  // Two sites share the distance evenly, so each waits about half of the round trip more.
+  EXPECT_NEAR(old_site.at("after_ns").get<double>() - old_site.at("before_ns").get<double>(), 1e8,
+              2e7);
+  EXPECT_TRUE(ended(trying("far", {"--round-trip", "a,far,40"}), 0, "once far gives time"));
+  EXPECT_TRUE(ended(trying("far"), 0, "may grow in every site"));
+  EXPECT_TRUE(ended(trying("far", {"--round-trip", "a,fr,40"}), 2, "no site is named 'fr'"));
+  EXPECT_TRUE(trying("a", {"--json"}).json().at("commit_waits").is_null());
+  EXPECT_THAT(cluster.members(), ElementsAre("s1", "s2", "s3"));
+  EXPECT_FALSE(exists(cluster.dir() / "servers" / "s4"));
+
+  EXPECT_TRUE(ended(cluster.admin({"member", "add", "s4", "--site", "far"}), 0, "may grow"));
+}
+
 TEST(Member, AddingCallsAServerFailedOnlyIfItDoesNotAnswer) {
   TestCluster cluster;
   const Words adding{"member", "add", "s4", "--site", "a"};

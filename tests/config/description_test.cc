@@ -29,7 +29,7 @@ Result<Description> load(const std::string& more) {
 }
 
 TEST(Description, ReadsServersSitesFloorsAndSettings) {
-  const auto [roster, sites, host_names] = load(R"(
+  const auto [roster, sites, host_names, zones] = load(R"(
       [settings]
       oscillator_ppm = 20
       slew_ppm = 40
@@ -52,7 +52,7 @@ TEST(Description, ReadsServersSitesFloorsAndSettings) {
       [[floor]]
       between = ["east", "west"]
       floor_ms = 3.8)")
-                                               .value();
+                                                      .value();
   EXPECT_THAT(sites, ElementsAre("east", "west", "office"));
   ASSERT_EQ(roster.members.size(), 2);
   EXPECT_EQ(roster.members[0].wan_address.text(), "192.0.2.1:7340");

@@ -125,6 +125,8 @@ Result<Description> load_description(const Path& file) {
   top.require({"server"});
   for (const Table& entry : top.tables("server")) {
     roster.members.push_back(read_member(entry, description.host_names));
+    if (const std::string zone = read_name(entry, "zone"); !zone.empty())
+      description.zones[roster.members.back().name] = zone;
     note_site(entry, "site", roster.members.back().site, description.sites);
     if (roster.members.size() <= kMostServers + 1) check_so_far(entry, roster);
   }

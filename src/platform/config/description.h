@@ -2,6 +2,7 @@
 
 // The cluster description that `spanclock init` takes. docs/configuration.md has the format.
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct Description {
   Roster roster;
   std::vector<std::string> sites;  // all that have hosts, with or without servers
   HostNames host_names;
+  // By a server's name. Only `init` looks at them, so the cluster doesn't keep them.
+  std::map<std::string, std::string> zones;
 };
 
 // Resolves the servers' host names, and validates the roster.

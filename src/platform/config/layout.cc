@@ -43,11 +43,24 @@ Result<> check_absent(const std::vector<Path>& files, std::string_view remedy) {
   return fail("{} exists already; {}", found->native(), remedy);
 }
 
-// Always on loopback. Servers that share a machine there differ in address or port, and so do
-// these.
-Address http_address(const Address& server) {
+// Servers that share a machine's loopback differ in address or port, and so do these.
+Address http_address(const Address& server, bool exposed) {
   const Address beside = server.control().control();
-  return server.is_loopback() ? beside : Address::v4(0x7f000001, beside.port);
+  if (server.is_loopback()) return beside;
+  if (!exposed) return Address::v4(0x7f000001, beside.port);
+  return server.is_v4() ? Address::v4(0, beside.port) : Address{.port = beside.port};
+}
+
+bool all_expose_http(const Layout& layout) {
+  size_t exposed = 0;
+  for (const Path& file : files_below(layout.folder() / "servers", "server.toml")) {
+    const auto config = load_server_config(file);
+    if (!config) continue;
+    if (config->http != http_address(config->self.address, true) || config->http->is_loopback())
+      return false;
+    ++exposed;
+  }
+  return exposed > 0;
 }
 
 Result<> write_server(const Layout& layout, const ServerKeys& keys, const Member& self,
@@ -57,7 +70,7 @@ Result<> write_server(const Layout& layout, const ServerKeys& keys, const Member
                       .seeds = seeds_for(self.site, members, options.host_names, self.name),
                       .keys = layout.server_keys(self.name),
                       .data_dir = layout.data_dir(self.name),
-                      .http = http_address(self.address),
+                      .http = http_address(self.address, options.expose_http),
                       .host_names = options.host_names};
   if (options.adjust_server) options.adjust_server(config);
   TRY(make_folder(layout.server_folder(self.name), options.sync));
@@ -209,6 +222,7 @@ Result<> lay_out_cluster(const Layout& layout, const Description& description,
 Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
                         const std::vector<Member>& members, LayoutOptions options) {
   options.host_names.merge(host_names_in(layout));
+  options.expose_http |= all_expose_http(layout);
   TRY(validate(Roster{.members = {joiner}}));
   const Fd only_writer = TRY(lock(layout));
   TRY(check_absent({layout.server_config(joiner.name)}, "repeat the command to go on with it"));

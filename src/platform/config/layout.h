@@ -56,6 +56,8 @@ Seeds seeds_for(const std::string& site, const std::vector<Member>& members,
 struct LayoutOptions {
   std::optional<uint64_t> first_counter;
   Sync sync = Sync::durable;
+  // Servers serve HTTP on every address. One that joins does so if all in the folder do.
+  bool expose_http = false;
   // Each may change a configuration just before it is written.
   std::function<void(ServerConfig&)> adjust_server;
   std::function<void(AgentConfig&)> adjust_agent;

@@ -147,6 +147,33 @@ std::vector<std::string> placement_warnings(const Roster& roster) {
   return warnings;
 }
 
+// A majority of a site's servers is enough for its time, and for its voters while they reach their
+// outsider.
+std::vector<std::string> zone_warnings(const Roster& roster,
+                                       const std::map<std::string, std::string>& zones) {
+  std::map<std::string, std::map<std::string, std::vector<std::string>>> by_site_and_zone;
+  for (const Member& member : roster.members) {
+    const auto zone = zones.find(member.name);
+    by_site_and_zone[member.site][zone != zones.end() ? zone->second : ""].push_back(member.name);
+  }
+  std::vector<std::string> warnings;
+  for (const auto& [site, by_zone] : by_site_and_zone) {
+    const size_t total = roster.members_in(id_of(site));
+    for (const auto& [zone, names] : by_zone) {
+      if (zone.empty() && by_zone.size() > 1) {
+        warnings.push_back(fmt::format("site {} has zones, but none is given for {}", site,
+                                       fmt::join(names, ", ")));
+      } else if (!zone.empty() && names.size() > 1 && 2 * names.size() >= total) {
+        warnings.push_back(fmt::format(
+            "site {} may not survive the loss of zone {}, which has {} of its {} servers ({}); use "
+            "three zones or more, each with under half",
+            site, zone, names.size(), total, fmt::join(names, ", ")));
+      }
+    }
+  }
+  return warnings;
+}
+
 void warn_of_new_sources(const Roster& before, const Roster& after) {
   const auto known = source_warnings(before);
   for (const std::string& warning : source_warnings(after)) {

@@ -2,6 +2,7 @@
 
 // What a placement of servers will and won't survive, and what its geography allows.
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,10 @@ namespace sc::cli {
 Result<> check_reach(const std::vector<Member>& members);
 
 std::vector<std::string> placement_warnings(const Roster& roster);
+
+// `zones` are by a server's name. Two sites may use one name for different zones.
+std::vector<std::string> zone_warnings(const Roster& roster,
+                                       const std::map<std::string, std::string>& zones);
 
 // Warns of each site that a change has made unmasked, or left with only a vote.
 void warn_of_new_sources(const Roster& before, const Roster& after);

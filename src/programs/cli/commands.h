@@ -86,6 +86,8 @@ struct MemberOptions : AdminOptions {
   std::string address;
   std::string wan_address;
   std::string dir;
+  std::vector<std::string> round_trips;  // SITE,SITE,MS
+  bool dry_run = false;
   bool no_files = false;
   bool files_only = false;
   bool if_present = false;
@@ -191,9 +193,11 @@ struct InitOptions {
   std::string dir;
   std::string description;
   std::vector<std::string> servers;      // NAME,SITE,ADDRESS[,WAN_ADDRESS]
+  std::vector<std::string> zones;        // NAME,SERVER...
   std::vector<std::string> round_trips;  // SITE,SITE,MS
   SettingsFlags settings;
   std::string chronyd = "127.0.0.1:323";  // of each reference
+  bool expose_http = false;
   bool json = false;
 };
 

@@ -165,6 +165,25 @@ Member parse_server(const std::string& text, HostNames& names) {
   return member;
 }
 
+std::map<std::string, std::string> parse_zones(const std::vector<std::string>& texts,
+                                               const Roster& roster) {
+  const auto members = mapped(roster.members, &Member::name);
+  std::map<std::string, std::string> zones;
+  for (const std::string& text : texts) {
+    const Fields fields("--zone", text, "NAME,SERVER[,SERVER...]", 2, 1 + kMostServers);
+    for (size_t n = 1; n <= kMostServers && !fields.text(n).empty(); ++n) {
+      const std::string& name = fields.text(n);
+      if (!has(members, name)) {
+        stop(ExitCode::bad_input, "--zone {}: no server is named '{}'; {}", text, name,
+             suggest(name, members));
+      }
+      if (!zones.emplace(name, fields.text(0)).second)
+        stop(ExitCode::bad_input, "--zone {}: '{}' has a zone already", text, name);
+    }
+  }
+  return zones;
+}
+
 SitePair parse_round_trip(const std::string& text) {
   const Fields fields("--round-trip", text, "SITE,SITE,MS", 3, 3);
   return {fields.text(0), fields.text(1), fields.milliseconds(2, 10'000)};

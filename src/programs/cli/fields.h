@@ -3,6 +3,7 @@
 // Arguments that hold several values, separated by commas. A bad one stops the command.
 
 #include <functional>
+#include <map>
 
 #include "common/base/result.h"
 #include "programs/cli/commands.h"
@@ -19,6 +20,9 @@ Member make_member(const std::string& name, const std::string& site, const std::
                    const std::string& wan_address);
 // NAME,SITE,ADDRESS[,WAN_ADDRESS]
 Member parse_server(const std::string& text, HostNames& names);
+// Each is NAME,SERVER[,SERVER...]. Gives the zones by the servers' names.
+std::map<std::string, std::string> parse_zones(const std::vector<std::string>& texts,
+                                               const Roster& roster);
 // SITE,SITE,MS
 SitePair parse_round_trip(const std::string& text);
 

@@ -14,7 +14,7 @@ namespace {
 
 Description describe(const InitOptions& options) {
   if (!options.description.empty()) {
-    if (!options.servers.empty() || options.settings != SettingsFlags{}) {
+    if (!options.servers.empty() || !options.zones.empty() || options.settings != SettingsFlags{}) {
       stop(ExitCode::bad_input,
            "--from excludes the flags for servers and settings; put those in the file");
     }
@@ -35,6 +35,7 @@ Description describe(const InitOptions& options) {
   edit.apply(description.roster.settings);
   check_known(edit.sites, description.sites);
   or_reject(validate(description.roster));
+  description.zones = parse_zones(options.zones, description.roster);
   return description;
 }
 
@@ -141,8 +142,11 @@ void run_init(const InitOptions& options) {
   const auto name_chronyd = [&](ServerConfig& server) {
     if (has(description.roster.settings.utc_references, server.self.name)) server.chronyd = chronyd;
   };
-  write_cluster(layout, description, {.adjust_server = name_chronyd});
+  write_cluster(layout, description,
+                {.expose_http = options.expose_http, .adjust_server = name_chronyd});
   auto warnings = placement_warnings(description.roster);
+  std::ranges::move(zone_warnings(description.roster, description.zones),
+                    std::back_inserter(warnings));
   std::ranges::move(geography_warnings(description.roster, geography.pairs),
                     std::back_inserter(warnings));
   if (options.json) {

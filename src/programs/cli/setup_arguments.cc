@@ -22,6 +22,8 @@ void add_init(CLI::App& app) {
   auto& flags = *command.add_option_group("Instead of --from");
   add_value(flags, "--server", "NAME,SITE,HOST[:PORT][,WAN_HOST[:PORT]]", options.servers,
             "A founding server; repeat it for each");
+  add_value(flags, "--zone", "NAME,SERVER[,SERVER...]", options.zones,
+            "The servers in an availability zone, only to check the plan");
   add_settings_flags(flags, options.settings);
   add_value(flags, "--oscillator-ppm", "PPM", options.settings.oscillator_ppm,
             "How far any machine's oscillator may be off [100]");
@@ -33,6 +35,8 @@ void add_init(CLI::App& app) {
   add_value(command, "--chronyd", "IP:PORT", options.chronyd,
             "Where each reference for UTC asks its chronyd")
       ->capture_default_str();
+  command.add_flag("--expose-http", options.expose_http,
+                   "Serve metrics and the status page on every address, with no key");
   add_value(command, "--from", "FILE", options.description, "A cluster description, in TOML");
   add_value(command, "--round-trip", "SITE,SITE,MS", options.round_trips,
             "A measured round trip between sites or within one, only to estimate commit waits");
