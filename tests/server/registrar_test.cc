@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "common/base/vectors.h"
+#include "common/wire/codec.h"
 #include "protocol/cluster/scope_changes.h"
 
 namespace sc {
@@ -68,22 +69,40 @@ class Registering : public testing::Test {
   bool all_upgraded = false;
 };
 
-TEST_F(Registering, ARegionWaitsOnlyWhileHundredsOfEndedOnesCrowdTheTable) {
-  const auto is_listed = [&] {
+class RenamingRegions : public Registering {
+ protected:
+  bool is_listed() const {
     return table.find({Scope::region, id_of(roster.settings.regions[0].name)}) != nullptr;
-  };
-  int turn = 0;
-  do {
-    roster.settings.regions[0].name = fmt::format("{:063}", ++turn);
-    revise();
-    revise(mapped(table.entries, [](const ScopeEntry& one) {
-      return ScopeReport{one.key, one.electorate.generation, true};
-    }));
-  } while (is_listed() && turn < 1000);
-  EXPECT_GT(turn, 250);
-  EXPECT_LT(turn, 1000);
+  }
+  // Until a new name has to wait. Returns how often.
+  int rename() {
+    int turn = 0;
+    do {
+      roster.settings.regions[0].name = fmt::format("{:063}", ++turn);
+      revise();
+      revise(mapped(table.entries, [](const ScopeEntry& one) {
+        return ScopeReport{one.key, one.electorate.generation, true};
+      }));
+    } while (is_listed() && turn < 1000);
+    return turn;
+  }
+};
+
+TEST_F(RenamingRegions, OneWaitsOnlyWhileHundredsOfEndedOnesCrowdTheTable) {
+  all_upgraded = true;
+  const int turns = rename();
+  EXPECT_GT(turns, 250);
+  EXPECT_LT(turns, 1000);
   set_time(frame.horizon + 1h);
   revise();
+  revise();
+  EXPECT_TRUE(is_listed());
+}
+
+TEST_F(RenamingRegions, TheTableStaysReadableUntilAllServersAreUpgraded) {
+  EXPECT_GT(rename(), 100);
+  EXPECT_LT(encoded_size(table), kLongCount);
+  all_upgraded = true;
   revise();
   EXPECT_TRUE(is_listed());
 }
