@@ -78,8 +78,11 @@ void follow_roster(const Roster& roster, Frame& next) {
   const bool full = listed.size() > kMostListedScopes;
   const auto gone = [&](const ListedScope& scope) { return full && !present.contains(scope.key); };
   if (std::erase_if(listed, gone) > 0) next.has_every_scope = false;
+  // A name that returns resumes far narrower by its tether, so it keeps that while all have room.
+  const bool keeps_tethers = listed.size() <= 2 * kMostSites;
   for (ListedScope& scope : listed) {
-    if (!present.contains(scope.key)) scope = {scope.key};
+    if (!present.contains(scope.key))
+      scope = {.key = scope.key, .tether = keeps_tethers ? scope.tether : std::nullopt};
     // A site that has moved to another region has no span of the last.
     if (scope.tether && scope.tether->wider.scope == Scope::region &&
         roster.settings.scopes_of(scope.key.id)[Scope::region] != scope.tether->wider.id)
