@@ -15,6 +15,24 @@ namespace {
 constexpr double kCalmEndSeconds = 6;
 constexpr double kAimedShare = 0.15;
 
+Shape::Regions draw_sites_of_regions(const Shape& shape, Dice& dice) {
+  std::array<std::vector<std::string>, 3> members;  // of each region, then of none
+  for (const Shape::Site& site : shape.sites) {
+    if (site.servers > 0) members.at(dice.one_of({0, 0, 0, 1, 1, 2})).push_back(site.name);
+  }
+  return {members[0], members[1]};
+}
+
+std::string regions_text(const Shape& shape, const Shape::Regions& members) {
+  std::vector<std::string> regions;
+  for (size_t i = 0; i < members.size(); ++i) {
+    if (!members.at(i).empty())
+      regions.push_back(fmt::format(R"({{name = "{}", sites = {}}})",
+                                    shape.name(fmt::format("r{}", i + 1)), members.at(i)));
+  }
+  return fmt::format("[{}]", fmt::join(regions, ", "));
+}
+
 // Writes one table of the file at a time, and notes what later ones depend on.
 class Drafter {
  public:
@@ -44,8 +62,12 @@ class Drafter {
     text_.insert(end_of_settings, draw_voters(seed_, shape_));
     write_expectations();
     text_ += draw_utc(seed_, shape_, ordeal.healed_s);
-    if (!juncture_) draw_site_fault(seed_, shape_, ordeal);
-    const std::string regions = draw_regions(shape_, dice_);
+    shape_.regions = draw_sites_of_regions(shape_, dice_);
+    // With eras of their own, scopes wait for an operator after a power cut.
+    if (!juncture_ && !draw_site_fault(seed_, shape_, ordeal) &&
+        shape_.feature_level != kOwnScopesLevel)
+      draw_outage(seed_, shape_, ordeal);
+    const std::string regions = regions_text(shape_, shape_.regions);
     return {fmt::format("name = \"swarm-{0}\"\nduration_s = {1}\nseed = {0}\nregion = {2}\n{3}",
                         seed_, std::ceil(ordeal.healed_s + kCalmEndSeconds), regions, text_),
             ordeal.faults};
@@ -264,17 +286,7 @@ std::string draw_delays(const Shape::Link& link, Dice& dice) {
 }
 
 std::string draw_regions(const Shape& shape, Dice& dice) {
-  std::array<std::vector<std::string>, 3> members;  // of each region, then of none
-  for (const Shape::Site& site : shape.sites) {
-    if (site.servers > 0) members.at(dice.one_of({0, 0, 0, 1, 1, 2})).push_back(site.name);
-  }
-  std::vector<std::string> regions;
-  for (size_t i = 0; i + 1 < members.size(); ++i) {
-    if (!members.at(i).empty())
-      regions.push_back(fmt::format(R"({{name = "{}", sites = {}}})",
-                                    shape.name(fmt::format("r{}", i + 1)), members.at(i)));
-  }
-  return fmt::format("[{}]", fmt::join(regions, ", "));
+  return regions_text(shape, draw_sites_of_regions(shape, dice));
 }
 
 Draft draw_scenario(uint64_t seed, uint32_t feature_level) {

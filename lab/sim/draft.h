@@ -36,9 +36,15 @@ struct Shape {
     double round_trip_ms = 0;
     double floor_ms = 0;
     bool disproved = false;  // its declared floor is wrong, as every round trip shows
+
+    bool ends_in(const std::string& site) const {
+      return between.find('"' + site + '"') != std::string::npos;
+    }
   };
+  using Regions = std::array<std::vector<std::string>, 2>;  // the sites of each, if any
   std::vector<Site> sites;
   std::vector<Link> links;
+  Regions regions;  // at the start. They are drawn last, so only the last faults can go by them
   int servers = 0;
   int hosts = 0;
   int oscillator_ppm = 100;
@@ -104,8 +110,10 @@ std::string draw_utc(uint64_t seed, const Shape& shape, double healed_s);
 std::vector<std::string> draw_partial_faults(uint64_t seed, const Shape& shape,
                                              const Ordeal& ordeal);
 std::string draw_voters(uint64_t seed, const Shape& shape);
-// At times adds a long fault within one site or on its links to the end of the ordeal.
-void draw_site_fault(uint64_t seed, const Shape& shape, Ordeal& ordeal);
+// At times adds a long fault within one site or on its links to the end of the ordeal, and says so.
+bool draw_site_fault(uint64_t seed, const Shape& shape, Ordeal& ordeal);
+// Likewise a power cut of a site or region, a flapping cut, or a long cut with faults inside it.
+void draw_outage(uint64_t seed, const Shape& shape, Ordeal& ordeal);
 // Adds one to the ordeal, and returns when it is over. Only the `last` may leave servers down.
 double draw_accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last);
 double draw_mishap(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins);

@@ -40,9 +40,7 @@ class CutOff : Incident {
         if (&site != &site_ && dice_.chance(0.3)) side.push_back(site.name);
       }
       for (const Shape::Link& link : shape_.links) {
-        const auto named = [&](const std::string& site) {
-          return link.between.find('"' + site + '"') != std::string::npos;
-        };
+        const auto named = [&](const std::string& site) { return link.ends_in(site); };
         if (std::ranges::count_if(side, named) == 1)
           add(0, length_, "cut", fmt::format("between = {}\n", link.between));
       }

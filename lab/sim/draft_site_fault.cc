@@ -40,16 +40,12 @@ class SiteFault : Incident {
     return dice_.one_of({"servers:1@", "servers:2@", "servers:100%@"}) + site_.name;
   }
 
-  bool ends_here(const Shape::Link& link) const {
-    return link.between.find('"' + site_.name + '"') != std::string::npos;
-  }
-
   // Neither way gets shorter, however the round trip was divided.
   void slow_uplinks() {
     const double extra_ms = dice_.magnitude(1, 100);
     const double jitter_ms = dice_.one_of({0.0, 0.5, 5.0});
     for (const Shape::Link& link : shape_.links) {
-      if (!ends_here(link)) continue;
+      if (!link.ends_in(site_.name)) continue;
       const double there = extra_ms * dice_.one_of({0.0, 0.5, 1.0});
       add(0, length_, "link",
           fmt::format("between = {}\ndelay_ms = [{:g}, {:g}]\njitter_ms = {}\n", link.between,
@@ -60,7 +56,7 @@ class SiteFault : Incident {
 
   void cut_some_links() {
     for (const Shape::Link& link : shape_.links) {
-      if (ends_here(link) && dice_.chance(0.7))
+      if (link.ends_in(site_.name) && dice_.chance(0.7))
         add(0, length_, "cut", fmt::format("between = {}\n", link.between));
     }
   }
@@ -88,12 +84,13 @@ class SiteFault : Incident {
 
 }  // namespace
 
-void draw_site_fault(uint64_t seed, const Shape& shape, Ordeal& ordeal) {
+bool draw_site_fault(uint64_t seed, const Shape& shape, Ordeal& ordeal) {
   constexpr double kCalmBefore = 6;
   Dice dice(random_for(seed, "site fault"));
-  if (shape.accident_prone || ordeal.roster_changed || !dice.chance(0.5)) return;
+  if (shape.accident_prone || ordeal.roster_changed || !dice.chance(0.5)) return false;
   SiteFault fault(shape, dice, ordeal, ordeal.healed_s + kCalmBefore);
   if (fault.others_go_on()) ordeal.healed_s = fault.draw();
+  return fault.others_go_on();
 }
 
 }  // namespace sc::lab
