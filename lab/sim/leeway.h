@@ -87,6 +87,7 @@ class Leeway {
   };
   struct OwnScope {
     bool forgot = false;  // in this trouble, it went unsteered while servers stopped or changed
+    Duration usual{};     // its half-width there, by the network
     bool waits = false;
     RunTime waited_at = -kEndOfTime;
     std::optional<RunTime> renewed_at;  // if its era began in the last 3 s
@@ -126,6 +127,9 @@ class Leeway {
   void note_outage();
   void note_steps_beside_cuts();
   Duration covered_steps(Scope scope, Ground ground) const;
+  bool quorum_ran_on(SiteIndex at, Scope scope) const;
+  bool ran_on(SiteIndex at, Scope scope) const;
+  Duration with_base_pins(SiteIndex at, Ground ground, Duration by_spans, Duration padding) const;
   void allow_own(SiteIndex at, Scope scope, Ground ground, bool renewed);
   void allow(SiteIndex at, Ground ground, Duration elapsed);
 
@@ -147,6 +151,7 @@ class Leeway {
   bool stale_ = true;                          // any of the above has changed since the survey
   std::set<SiteIndex> disputed_pairs_;
   uint64_t version_ = 0;
+  uint64_t strikes_seen_ = 0;
   RunTime now_{}, faultless_since_{};
   RunTime changed_{};  // when a fault last began or ended
   RunTime waited_at_ = -kEndOfTime;
@@ -160,6 +165,10 @@ class Leeway {
     bool old_disks = false;             // some may have missed saves
     bool only_restarts = true;          // of processes, on machines that kept running
     bool vouched = false;               // a `--down-for` reaches back to the first of those
+    bool only_power_cuts = false;       // and the run's first faults, so all tethers were short
+    bool roster_changed = false;
+    bool hosts_lost = false;  // their clocks, so that their vote may fail or come late
+    std::set<NodeId> stopped;
   } trouble_;
 };
 

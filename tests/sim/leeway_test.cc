@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "sim/calm.h"
 #include "sim/simulation.h"
 #include "sim/width_check.h"
 
@@ -79,6 +80,8 @@ class Leeways : public testing::Test {
     const auto extra = leeway.of(host, scope, ground);
     return extra ? to_ms(*extra) : kUnbound;
   }
+
+  double cluster_ms() const { return to_ms(network_allows(scenario, 0, Scope::cluster)); }
 
   const Fault kill{.action = Action::kill};
   const Fault reboot{.action = Action::kill, .reboot = true};
@@ -235,11 +238,33 @@ TEST_F(Leeways, AWordThatCoversARestartLeavesNothing) {
   EXPECT_GT(after_a_word(10s), 20);
 }
 
-TEST_F(Leeways, LostClocksLeaveTheirSiteTheDriftAndTheOffsetWhichFade) {
+TEST_F(Leeways, ARestartOfMostOfAScopesVotersLeavesOnlyTheDrift) {
+  suffer({.action = Action::kill, .lasts = 7s}, {0, 1}, 7s);
+  run(3s);
+  EXPECT_EQ(extra_ms(kHostOfA), 0);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 10 * 0.35, 0.02);
+}
+
+TEST_F(Leeways, APowerCutLeavesASiteAFewOfTheWiderScopesWidthsHoweverLongItWas) {
+  run(3s);
+  suffer({.action = Action::kill, .lasts = 10min, .reboot = true}, {0, 1, 2, 9, 10, 11}, 10min);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 4 * cluster_ms() + 1, 0.01);
+}
+
+TEST_F(Leeways, APowerCutOfMostServersLeavesThePaddingToo) {
+  run(3s);
+  suffer({.action = Action::kill, .lasts = 1s, .reboot = true}, {0, 1, 2, 3, 4, 9, 10, 11}, 1s);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site) - extra_ms(kHostOfA), cluster_ms() + 2 + 8 * 0.15,
+              0.01);
+}
+
+TEST_F(Leeways, LostClocksLeaveASiteWhoseHostsRunOnlyTheDriftWhichFades) {
   suffer(reboot, {0, 1}, 7s);
   run(3s);
   EXPECT_NEAR(extra_ms(kHostOfA), 10 * 0.35, 0.01);
-  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 10 * 0.35 + 2 + 10 * 0.15, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 10 * 0.35, 0.01);
   EXPECT_EQ(extra_ms(kHostOfB), 0);
   run(50s);
   suffer(kill, {8}, 10s);
@@ -293,16 +318,17 @@ TEST_F(SharedLeeways, ANewRegionMayStartHigherInThatScopeAloneAndCalmTimeAddsNot
   EXPECT_EQ(extra_ms(kHostOfA), 0);
 }
 
-TEST_F(SharedLeeways, LostFramesRaiseTheOffsetOfNarrowerScopesAlone) {
-  const std::vector<NodeId> servers{0, 1, 2, 3, 4, 5, 6, 7, 8};
+TEST_F(SharedLeeways, LostFramesRaiseTheOffsetOfScopesThatHaveLostTheirSpans) {
+  const std::vector<NodeId> servers{0, 1, 2, 3, 4, 5, 6, 7, 8, kHostOfA};
   suffer(reboot, servers, 0s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site) - extra_ms(kHostOfA), 2 + 4 * 0.15, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site) - extra_ms(kHostOfA), cluster_ms() + 2 + 4 * 0.15,
+              0.01);
   leeway.on_new_era();
   suffer({.action = Action::kill, .disk = DiskFate::init, .reboot = true}, servers, 0s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35, 0.01);
-  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 3 * 0.35 + 125, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfB), 3 * 0.35, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site) - extra_ms(kHostOfA), cluster_ms() + 125, 0.01);
 }
 
 TEST_F(Leeways, AWaitCountsAsAFaultOnlyAfterALoss) {
