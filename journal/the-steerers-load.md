@@ -17,7 +17,7 @@ A study by a model traced that, and tried rules for it. We gave the gauges a cou
 
 ## The rules for traffic
 
-1. **A follower fetches the differences** from the configuration that it holds. It asks again only after `takeover_ms`.
+1. **A follower fetches the differences** from the configuration that it holds. At first it also asked again only after `takeover_ms`, but [that held frames up on lossy links](bugs/membership/lost-fetch-holds-up-frames.md).
 2. **An answer is judged by the frame that its heartbeat carried.**
 3. **A site's own scope follows its load.** A wider scope adds anchors only if its pins are under 20 local round trips wide, and to 48 at most.
    A site that paces its hosts needs all its servers, whatever its requests and its LAN show.

@@ -31,7 +31,7 @@ TEST(Delta, GivesTheValueAndIsAsShortAsItsEdits) {
   }
 }
 
-TEST(Delta, CarriesMoreNewBytesThanAListHolds) {
+TEST(Delta, CarriesALargeValueThatHasNothingOfItsBase) {
   Random random(2);
   const Bytes wanted = noise(70'000, random);
   EXPECT_EQ(apply_delta({}, make_delta({}, wanted), wanted.size()), wanted);

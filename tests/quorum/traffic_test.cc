@@ -1,6 +1,7 @@
 // Relaying around cut links, and how much is sent.
 
 #include <set>
+#include <utility>
 
 #include "story.h"
 
@@ -189,13 +190,56 @@ class FarSite : public testing::Test {
   Story world_{{.members = 40, .sites = 5}};
 };
 
-TEST_F(FarSite, FetchesAChangeOfRosterOnceAndInOneDatagram) {
-  size_t pieces = 0;
-  count_into<quorum::Fetched>(pieces);
+TEST_F(FarSite, FetchesAChangeOfRosterInOneDatagram) {
+  std::vector<uint32_t> counts;
+  world_.passes = [&](const Packet& packet) {
+    if (const auto fetched = packet.as<quorum::Fetched>(); fetched && packet.to == 39)
+      counts.push_back(fetched->piece.count);
+    return true;
+  };
   EXPECT_THAT(remove(world_, world_.leader(), 20), kDone);
   world_.run(1s);
   EXPECT_EQ(world_.quorum(39).roster()->members.size(), 39);
-  EXPECT_THAT(pieces, testing::AnyOf(1, 2));  // the change has two steps
+  EXPECT_THAT(counts, testing::Each(1));
+  // The change has two steps, and a round trip leaves time for four requests.
+  EXPECT_THAT(counts, testing::SizeIs(testing::AllOf(testing::Ge(1), testing::Le(8))));
+}
+
+// The one seated follower must hold the roster that seats the other again.
+TEST(Fetch, ThatIsLostHoldsNoChangeUpForLong) {
+  Story world({.members = 3});
+  const std::vector<Index> followers = world.followers();
+  bool lost = false;
+  world.passes = [&](const Packet& packet) {
+    return packet.from != followers[0] || !packet.as<quorum::Fetch>() || std::exchange(lost, true);
+  };
+  world.reboot(followers[1]);
+  ASSERT_TRUE(world.run_until([&] { return lost; }));
+  EXPECT_TRUE(world.run_until(
+      [&] { return world.quorum(followers[1]).standing() == Standing::following; }, 125ms));
+}
+
+TEST(Fetch, GoesOnWithTheWholeFromAHolderThatCouldSendADelta) {
+  Story world({.members = 40});
+  bool muted = true;
+  bool cut_short = true;
+  world.passes = [&](const Packet& packet) {
+    const auto fetched = packet.as<quorum::Fetched>();
+    return packet.to != 39 || !fetched || !(muted || (cut_short && fetched->piece.index > 0));
+  };
+  ASSERT_THAT(remove(world, 0, 20), kDone);
+  world.kill(1);  // so it forgets the roster that the last server holds
+  world.start(1);
+  world.run(200ms);
+  ASSERT_THAT(transfer(world, 0, 1), kDone);
+  muted = false;
+  world.run(200ms);
+  ASSERT_THAT(transfer(world, 1, 2), kDone);
+  world.run(100ms);
+  ASSERT_EQ(world.quorum(39).roster()->members.size(), 40);
+  cut_short = false;
+  EXPECT_TRUE(
+      world.run_until([&] { return world.quorum(39).roster()->members.size() == 39; }, 200ms));
 }
 
 TEST_F(FarSite, GetsAChangeFromAServerThatHasForgottenItsRoster) {

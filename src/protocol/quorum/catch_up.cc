@@ -82,7 +82,9 @@ void CatchUp::on_fetch(const Fetch& fetch, const Sender& sender) {
   Remembered* base = remembered(fetch.base);
   if (base != nullptr && base->delta.empty())
     base->delta = cut_into_pieces(make_delta(base->encoded, remembered_.back().encoded));
-  const bool shorter = base != nullptr && base->delta.size() < held->pieces().size();
+  // A request that begins past the delta's end is for the rest of an earlier holder's whole.
+  const bool shorter = base != nullptr && base->delta.size() < held->pieces().size() &&
+                       fetch.first < base->delta.size();
   for (const Piece& piece : shorter ? base->delta : held->pieces()) {
     if (piece.index >= fetch.first && piece.index - fetch.first < kPiecesPerFetch) {
       context_->transport.reply(sender,
@@ -110,8 +112,8 @@ void CatchUp::on_timer() {
 Packed CatchUp::next_request() {
   const uint32_t first = wanted_->assembly.missing().front();
   wanted_->asked_below = first + kPiecesPerFetch;
-  // Heartbeats are closer together than a round trip between continents is long.
-  wanted_->ask_at = context_->now + context_->timing().takeover;
+  // No frame reaches this server meanwhile. A far one repeats needlessly, but a delta costs little.
+  wanted_->ask_at = context_->now + context_->timing().heartbeat();
   const Membership* held = context_->store.membership();
   return Packed(Fetch{wanted_->head.membership, first, held != nullptr ? held->digest() : 0});
 }

@@ -1,7 +1,6 @@
 #include "protocol/quorum/delta.h"
 
 #include <algorithm>
-#include <limits>
 #include <string_view>
 #include <unordered_map>
 #include <utility>
@@ -42,9 +41,7 @@ Bytes make_delta(ByteView base, ByteView wanted) {
       step.added.push_back(wanted.front());
     }
     wanted = wanted.subspan(std::max(step.length, 1U));
-    if (step.length > 0 || wanted.empty() ||
-        step.added.size() == std::numeric_limits<uint16_t>::max())
-      Encoder{delta}(std::exchange(step, {}));
+    if (step.length > 0 || wanted.empty()) Encoder{delta}(std::exchange(step, {}));
   }
   return delta;
 }
