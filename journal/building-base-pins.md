@@ -58,3 +58,11 @@ One rule mends both. Each row keeps what the old pins allow, apart from its own 
 
 The cluster no longer knows a scope's pins. So when most of a scope's servers restart, nobody can prove that it went unsteered, and it narrows at the slew from where its hosts had drifted: 0.9 ms after 2 s down, where level 3 was narrow at once.
 That failed 3 of 400 seeds of the swarm, whose judge now allows for it. Withholding permits from a silent scope would give the credit back only from 10 s on, and leases would undo that.
+
+## Deleting the cluster's pins of narrower scopes
+
+Every steerer now pins one scope, so a reviewer, a model, deleted the plan's several timelines. The simulator's digests were the same before and after in all 21 scenarios that were compared.
+A frame of 0.6.0 still decodes. Opening it drops the other timelines and clears `has_every_scope`, so a steerer of 0.6.0 that follows takes those scopes for lost, and goes on by the scope offset.
+That offset rises as it did, since 0.6.0 and the births of level 4 rest on it.
+
+The rule's random play had covered the proof from the cluster's pins, but not the one from permits that replaced it. Once ported, it found [a permit that spared too little](bugs/scopes/permit-spares-too-little-for-a-hold.md).

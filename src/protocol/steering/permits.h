@@ -31,8 +31,11 @@ struct Permit {
 
   // It serves for a report whose span of the cluster's time ends by then.
   ClusterTime expiry() const { return mark + permit_length(era); }
-  // What two sound counters can part by in a hold. A pin's edges may stray by so much more.
-  Duration spare() const { return era.rates().parting(hold); }
+  // How much further the wider time can run in a hold than a pin's edge does.
+  Duration spare() const {
+    const Rates rates = era.rates();
+    return rates.cluster_per_tick.most(hold) - rates.held_per_tick.fast.down(hold);
+  }
 
   void fields(auto& visit) { visit(era, mark, hold, offset, padding, tether, unborn, later()); }
   bool valid() const {
