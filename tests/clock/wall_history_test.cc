@@ -31,6 +31,11 @@ class Model {
     fine_wall_ += __int128_t{by.count()} * 1'000'000;
     steps_ += by.count();
   }
+  // The kernel worked out a line of this slew that long ago, and shows it only now.
+  void change_late(Duration late, int64_t slew_ppm) {
+    fine_wall_ += __int128_t{late.count()} * (slew_ppm - slew_ppm_);
+    pass(0ns, slew_ppm);
+  }
   void tick() {
     line_ = {.count = line_.count + WallLine::kNext,
              .wall = packet().stamp,
@@ -132,6 +137,27 @@ TEST(WallHistory, AWaitCostsNothingUnlessALineWentUnseen) {
   EXPECT_LT(loss_across(0), 50ns);
   EXPECT_LT(loss_across(1), 50ns);
   EXPECT_GT(loss_across(2), 100us);
+}
+
+// A slower line that comes late takes the wall clock back, and no step shows.
+TEST(WallHistory, LinesThatDoNotMeetMakeNoStampTooGood) {
+  for (const int64_t ppm : {-100'000, 100'000}) {
+    for (const Duration wait : {10us, 5000us}) {
+      Model model(/*shows_lines=*/true);
+      WallHistory history;
+      model.sample(history);
+      model.pass(2ms, 0);
+      const Model::Packet on_old_line = model.packet();
+      model.sample(history);
+      model.change_late(1ms, ppm);
+      model.pass(20us, ppm);
+      const Model::Packet on_new_line = model.packet();
+      model.pass(wait, ppm);
+      model.sample(history);
+      for (const Model::Packet& packet : {on_old_line, on_new_line})
+        EXPECT_GE(history.no_earlier(packet.stamp), packet.counter) << ppm;
+    }
+  }
 }
 
 TEST(SharedSamples, AThreadThatSleptBorrowsTheLinesOfAnotherOnTheSameOscillator) {

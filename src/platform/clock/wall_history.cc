@@ -41,10 +41,23 @@ size_t WallHistory::age_before(Duration stamp) const {
   return age;
 }
 
+// The old line stays in force while the kernel works out the next. If that is slower, and the
+// kernel was held up meanwhile, the wall clock goes back with no step. So a packet may have come
+// after samples that are above its stamp.
+Duration WallHistory::no_earlier(Duration stamp) const {
+  const size_t before = age_before(stamp);
+  for (size_t age = 0; age + 1 < before; ++age) {
+    const WallSample& next = sample(age);
+    const WallSample& last = sample(age + 1);
+    if (adjoin(last.line, next.line) && on_line_of(next, stamp) >= last.before)
+      return std::max(std::min(on_line_of(next, stamp), next.after), last.after);
+  }
+  return place_after(before, stamp);
+}
+
 // A packet from before the history may have any stamp at all. But no result is below the oldest
 // sample, so it is late for that packet too.
-Duration WallHistory::no_earlier(Duration stamp) const {
-  const size_t age = age_before(stamp);
+Duration WallHistory::place_after(size_t age, Duration stamp) const {
   if (age == 0) return sample(0).after;
   const WallSample& next = sample(age - 1);
   if (age == count_) return next.after;

@@ -52,6 +52,8 @@ class WallHistory {
   const WallSample& sample(size_t age) const { return ring_[index_of(age)]; }
   // The age of the newest sample before `stamp`, or `count_`.
   size_t age_before(Duration stamp) const;
+  // As `no_earlier`, for a packet that came before any newer sample than the one of this age.
+  Duration place_after(size_t age, Duration stamp) const;
 
   std::array<WallSample, kKept> ring_{};
   size_t newest_ = 0;
