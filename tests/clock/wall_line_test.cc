@@ -89,6 +89,21 @@ TEST_F(FakePage, ACountThatRestsOnAnOddValueIsNeverBelievedAgain) {
   EXPECT_FALSE(look());
 }
 
+// On such a clock source each reading is a slow system call.
+TEST_F(FakePage, ALineThatTheKernelHasAbandonedSoonCostsNoMoreReadings) {
+  ASSERT_TRUE(look());
+  for (Duration* reading :
+       {&readings.before, &readings.wall, &readings.after, &readings.coarse_wall})
+    *reading += 2s;
+  EXPECT_FALSE(look());
+  int calls = 0;
+  EXPECT_FALSE(page.during([&] {
+    ++calls;
+    return readings;
+  }));
+  EXPECT_EQ(calls, 1);
+}
+
 TEST_F(FakePage, NoiseGivesNoLineAndTheSearchGoesOn) {
   Random random(1);
   for (int second = 0; second < 300; ++second) {

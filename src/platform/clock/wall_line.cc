@@ -99,11 +99,11 @@ std::optional<WallLine> LinePage::proved(const Layout& layout,
 // No reading shows which field is the count. It is the first that both records have in common, and
 // that isn't 0. They may differ while the kernel writes, and then a later field would pass for it.
 void LinePage::search(Duration coarse_wall) {
-  const auto seconds = static_cast<uint64_t>(coarse_wall / 1s);
+  const auto earliest = static_cast<uint64_t>(coarse_wall / 1s) - 1;  // give or take a second
   for (uint16_t wall = 0; wall + 2 * kLongestRecord <= kSize; wall += 8) {
     for (const uint32_t rate : kRateOffsets) {
       const auto count = field<uint32_t>(wall);
-      if (count == 0 || field<uint64_t>(wall + rate + kStartAfterRate) - seconds > 1) continue;
+      if (count == 0 || field<uint64_t>(wall + rate + kStartAfterRate) - earliest > 2) continue;
       for (uint16_t counter = wall + 8; counter <= wall + kLongestRecord; counter += 8) {
         const Layout layout{wall, counter, rate};
         if (field<uint32_t>(counter) != count || !line_at(layout)) continue;
@@ -113,6 +113,7 @@ void LinePage::search(Duration coarse_wall) {
       if (count % WallLine::kNext != 0 || field<uint32_t>(wall) != count) return;
     }
   }
+  layout_ = Layout{};  // the clock source has changed, and each further look would cost readings
 }
 
 std::optional<WallLine> LinePage::during(const std::function<ClockReadings()>& read) {

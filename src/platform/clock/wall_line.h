@@ -45,7 +45,7 @@ class LinePage {
   static constexpr size_t kSize = 2048;  // the part that is searched
 
   explicit LinePage(const void* page) : page_(static_cast<const char*>(page)) {}
-  // It has no lines if the kernel maps no such page, as gVisor, or hides it, as a time namespace.
+  // It has no lines if the page has another form, as in gVisor and in a time namespace.
   static LinePage& of_kernel();
 
   // Calls `read` once or more, and gives the line that was in force throughout the last call, if

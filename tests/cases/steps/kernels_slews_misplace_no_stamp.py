@@ -13,8 +13,9 @@ FORMS = {"calm": ("0 tsc", 0.7, 1.0)}
 if "control" not in sys.argv:
     FORMS |= {
         "slewed": ("100000 tsc", 0.25, 1.0),
+        "changing": ("100000 tsc acpi_pm", 0.1, 1.0),
+        # Last, since a process that starts on this source may search for the line in vain.
         "hidden": ("0 acpi_pm", 0.0, 0.01),
-        "changing": ("100000 tsc acpi_pm", 0.01, 1.0),
     }
 
 if len(kernels()) < 2:
