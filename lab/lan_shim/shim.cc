@@ -32,7 +32,9 @@ using Duration = std::chrono::nanoseconds;
 
 constexpr Duration kForever = 24h;
 constexpr size_t kBatch = 8;
-constexpr size_t kMostHeld = 256;  // the rest waits in the socket, which drops what it can't hold
+// Beyond this many, datagrams wait in the socket, which drops what it can't hold. That holds only
+// while the program has one to take: those that are still on their way need no room in a socket.
+constexpr size_t kMostHeld = 256;
 
 // The clock of the kernel's stamps.
 Duration wall() { return std::chrono::system_clock::now().time_since_epoch(); }
@@ -113,12 +115,17 @@ std::map<int, Wire>& wires() {
   return all;
 }
 
+Duration next_arrival(const Wire* wire) {
+  return wire == nullptr || wire->empty() ? Duration::max() : wire->begin()->first;
+}
+
 // False if `fd` can't be read as a socket.
 bool take_from_kernel(int fd, Wire& wire) {
   static thread_local std::array<Datagram, kBatch> room;
   std::array<iovec, kBatch> parts;
   std::array<mmsghdr, kBatch> headers;
-  for (long count = kBatch; count == kBatch && wire.size() < kMostHeld;) {
+  for (long count = kBatch;
+       count == kBatch && (wire.size() < kMostHeld || next_arrival(&wire) > wall());) {
     for (size_t n = 0; n < kBatch; ++n) {
       parts[n] = {room[n].bytes.data(), room[n].bytes.size()};
       headers[n].msg_hdr = {.msg_name = &room[n].from,
@@ -142,10 +149,6 @@ bool take_from_kernel(int fd, Wire& wire) {
 Wire* wire_of(const pollfd& entry) {
   const auto found = wires().find(entry.fd);
   return found != wires().end() && (entry.events & POLLIN) != 0 ? &found->second : nullptr;
-}
-
-Duration next_arrival(const Wire* wire) {
-  return wire == nullptr || wire->empty() ? Duration::max() : wire->begin()->first;
 }
 
 // Sleeps until `end` at most. A socket is ready only if a datagram has reached the end of its wire.
