@@ -41,3 +41,17 @@ With 10,020 hosts replaced each hour for eight hours, the table holds at most 10
 | A channel of its own | No: passes, lanes, fragments and replies would each need a second form. One flipped bit of the generation lets all of them find the key as they do now |
 
 Servers allow it a list of two requests, so a request that is added later is refused until someone lists it.
+
+## A review
+
+Another model tried these on real processes, and found nothing wrong:
+
+| tried | result |
+| --- | --- |
+| An agent says goodbye, restarts, and is killed within a second | `silent` |
+| Four restarts in two seconds, and then a goodbye | `left` |
+| One of two twins says goodbye, and the other is killed | still a `duplicate`, and the check fails |
+| A goodbye to servers of 0.6.0 | `silent` if all are; `left` if one of three is upgraded |
+| Three kinds of change under a read-only key of either generation, before and after each reload of a rotation | all refused. The old key stops working once servers have loaded `retire` |
+
+An agent that fails to start again after a restart stays `left`, where 0.6.0 would have raised an alert. It can't know at SIGTERM that it is meant to return, so the manual now says that.
