@@ -178,6 +178,7 @@ std::vector<ServerId> Pool::adopt(const HostReply& reply) {
     source.place = static_cast<uint8_t>(now - directory.servers.begin());
     return !listed && !(same_roster && source.verdict == Verdict::used && source.samples);
   });
+  favourites_ = static_cast<uint8_t>(std::min<size_t>(favourites_, sources_.size()));
   std::vector<ServerId> staying(sources_.size());
   std::ranges::transform(sources_, staying.begin(),
                          [](const Source& one) { return one.server.id; });
