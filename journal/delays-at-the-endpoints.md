@@ -25,3 +25,19 @@ Agents that share a process wait by `epoll`, and keep the relay. So do small run
 
 The drawn delays average 300 µs each way. The rest of the relay's hop was its own, so **this lab is about 0.1 ms kinder, and that is no gain of the product's.**
 [The comparison of releases](the-kernels-line.md#against-060) has both on this lab.
+
+## An independent check
+
+Another model sent 40,000 packets a second through the shim alone. With a delay and a mean jitter of 150 µs each, the stamps were later by 150 µs at least, 303 on average and 843 at p99. The scenario asks for 150, 300 and 841. No packet came before its stamp.
+**With a delay of 20 ms, 41% were lost,** and the receiver spun. The shim held 256 packets at most, and left the rest in the socket although they were still on their way. That limit now holds only while the program has a packet to take, and none was lost.
+
+Then both labs played one site of 5 servers and 20 hosts, with a delay and a jitter of 1 ms. It had a storm, and the steerer and two hosts were cut off. Each run had one takeover. These are two seeds, in ms.
+
+| | loss | hosts' hop | headline | widest host, at the end of its cut |
+| --- | --- | --- | --- | --- |
+| relay | none | 1.38, 1.39 | 2.32, 2.38 | 3.68, 3.58 |
+| endpoints | none | 1.34, 1.39 | 2.27, 2.30 | 3.48, 3.57 |
+| relay | 20% | 1.52, 1.49 | 4.06, 3.39 | 4.33, 4.14 |
+| endpoints | 20% | 1.52, 1.47 | 3.95, 3.35 | 4.15, 3.89 |
+
+So it imposes what the scenario says, and lacks only the relay's own lateness.

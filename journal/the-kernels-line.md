@@ -73,6 +73,38 @@ The same machine type and method, with 11d91b88 and all of the changes above aga
 
 The last three changes were not measured one by one. On the LAN, the agents' cores are still full in both releases.
 
+## At feature level 5
+
+A reviewer, a model, repeated those runs on 17f68daf with default settings, which now give each site its own steerer. The other side is a6e6e6e2 with the new lab. They ran in turn, at seeds 701 to 703, on the same machine type.
+
+| | 0.6.0 | level 5 |
+| --- | --- | --- |
+| one site, the site's scope: median, µs | 80, 79, 78 | 52, 49, 51 |
+| its headline | 138, 128, 136 | 81, 78, 85 |
+| its widest read | 178, 163, 159 | 105, 93, 97 |
+| its p99.9 commit wait | 411, 307, 351 | 353, 213, 224 |
+| Harrowgate's headline, ms | 4.49, 4.28, 4.36 | **4.44, 4.46, 4.49** |
+| its widest read | 4.65, 4.35, 4.45 | 4.67, 4.62, 4.68 |
+| its p99.9 commit wait | 15.3, 12.3, 8.7 | 19.5, 12.2, 10.2 |
+| its requests a second, in thousands | 214, 240, 234 | 205, 208, 207 |
+| its agents' CPU, s | 209, 200, 200 | 206, 202, 197 |
+| its servers' CPU, s | 81, 77, 79 | 87, 85, 84 |
+| its hosts' mean hop, µs | 87, 57, 68 | 40, 38, 37 |
+| Harrowgate on a LAN: headline, ms | 4.88, 4.85, 4.93 | **4.702, 4.702, 4.735** |
+| its widest read | 4.95, 5.01, 5.02 | 4.83, 4.83, 4.85 |
+| its p99.9 commit wait | 25.2, 22.9, 27.7 | 12.9, 24.3, 25.1 |
+
+**Harrowgate has lost what the table before had won.** The stamps still gain, as the hop shows. But the agents' cores are full, and the same CPU makes a tenth fewer requests: one takes 68 to 72 µs, against 60 to 70.
+The simulator charges no such CPU. With 400 hosts at two seeds, its headline is 4.17 and 4.17 ms at level 5, and 4.15 and 4.17 on 11d91b88.
+So we suspect late rounds of agents that cost more, and not the protocol. That is not proved. Much else was merged between the two tables, and four runs on four busy cores were too noisy to tell.
+
+## What the review found
+
+- [A late line could misplace a stamp](bugs/steps/a-late-line-takes-the-wall-clock-back.md). That is mended where the lines were seen.
+- After a change to a clock source that the vDSO can't read, each sample took three sets of slow readings for good. The search now forgets a line that has stood still for over a second.
+- The readings prove the line, and still not the count. A wrong field does harm only if it rises by exactly 2 across two or more lines. The one wrong field that we know the search could take, the low half of the last cycle count, rises by millions.
+  A kernel that changed its line without raising the real count would break its own `clock_gettime`.
+
 ## The million
 
 Its median has come back to that of 0.5.0, and its headline has not moved. That is [the age of a late round](a-million-hosts.md#where-it-stands) on a full machine, so it follows the CPU that a request takes.
