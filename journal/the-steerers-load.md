@@ -58,6 +58,11 @@ A site is *crowded* if its pace is longer than that of half the sites. Requests 
 
 `tests/sim/room_test.cc` fails without each of these. **Their gain in width was not measured.**
 
+## A review
+
+Another model played 16 servers in four paced sites and two regions. Equal loads brought no election in 25 s, and nor did they undo two transfers. A rolling restart of all but the steerer moved the cluster's steering once, and each region's once.
+With 64 servers in eight sites, 1 ms apart and on LANs of 0.25 ms, the limit of 48 anchors cost no width: the widest read was 0.89 ms, and 1.02 before these rules and the scopes' own steerers.
+
 ## The whole target
 
 One run at seed 3 and the default level, with an early form of the rules for pacing, and before leases. None of its 598 million reads was out of order.
