@@ -73,6 +73,25 @@ TEST(FeatureLevel, RisesOnceAnOlderServerHasBeenSilentForThreeSeconds) {
   EXPECT_EQ(level_beside_an_older_server(world, 3s), kBasePinsLevel);
 }
 
+// Otherwise the cluster would rise to base pins, though its scopes may have parted from its time.
+TEST(FeatureLevel, FourOutlastsDisksFromBeforeItIfAHostHasSeenIt) {
+  Story world({.members = 3});
+  std::vector<std::optional<Bytes>> backup;
+  for (Index server = 0; server < world.size(); ++server) backup.push_back(world[server].disk);
+  ASSERT_THAT(change(world, 0, Settings{.feature_level = kOwnScopesLevel}), kDone);
+  const HighWaterMark heard{.changes = world.quorum(world.leader()).changes().held};
+  for (Index server = 0; server < world.size(); ++server) world.power_off(server);
+  for (Index server = 0; server < world.size(); ++server) {
+    world[server].disk = backup[server];
+    world.start(server);
+  }
+  world.quorum(2).hear_host(heard, {.own_scopes = true});
+  world.run(5s);
+  ASSERT_FALSE(world.steerer());
+  ASSERT_THAT(recover(world, 0), kDone);
+  EXPECT_EQ(world.quorum(world.leader()).roster()->settings.feature_level, kOwnScopesLevel);
+}
+
 TEST(DamagedDisk, IsReportedUntilItHasBeenReplaced) {
   Story world({.members = 3});
   world.kill(2);

@@ -75,5 +75,15 @@ TEST_F(ByWord, ALiarCannotDateItEarlier) {
   EXPECT_EQ(horizon(histories(kKnown).front(), 40s).value(), honest);
 }
 
+using LostFrames = ByWord;
+
+TEST_F(LostFrames, OfAScopeWithNoSpanMayHoldPastAllThatItsWiderTimeAllows) {
+  for (ProbeReply& reply : replies) {
+    reply.report.times = {};
+    reply.report.near_wider = {kNow - 70ms, kNow};
+  }
+  EXPECT_GE(with_lost_frames({.era = kEra}, replies, roster).lost_until, kNow + 500ms);
+}
+
 }  // namespace
 }  // namespace sc

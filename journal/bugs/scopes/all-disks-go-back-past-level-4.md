@@ -10,4 +10,4 @@ The other sketch was to take the scope offset as unknown. It stops at 125 ms, wh
 
 **Left.** No such host may be in reach. Disks of level 2 stay at that level, since raising it would cancel their longer wait.
 
-**Test.** `all-disks-go-back-past-level-4`.
+**Test.** `FeatureLevel.FourOutlastsDisksFromBeforeItIfAHostHasSeenIt`. The scenario became `disks-go-back-past-own-steerers` once new servers no longer stepped to level 4.
