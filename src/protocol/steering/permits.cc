@@ -27,6 +27,13 @@ Duration wanted_offset(const Frame& frame) {
   return offset_for(frame.era, widest + frame.era.rates().parting(frame.hold) / 2);
 }
 
+// What counters can part by in a hold comes off the offset, which stops at half of the refusal
+// limit. A quarter of that may go, or else the scopes' pins could be too wide to read.
+Duration longest_hold(const Frame& frame) {
+  const int64_t parting_ppm = 2 * std::max<int64_t>(frame.era.oscillator_ppm, 1);
+  return std::min(frame.hold, frame.era.refuse / 8 * 1'000'000 / parting_ppm);
+}
+
 // The highest lower edge that enough of one site's pins bear out.
 ClusterTime mark_of(const Frame& frame, const Roster& roster) {
   std::vector<Testimony<ClusterTime>> edges;
@@ -96,7 +103,7 @@ Permit permit_in(const Frame& frame, ScopeKey key) {
   const ListedScope* listed = find_listed(*frame.permits, key);
   return Permit{.era = frame.era,
                 .mark = frame.permits->mark,
-                .hold = frame.hold,
+                .hold = longest_hold(frame),
                 .offset = frame.permits->offset,
                 .padding = frame.scope_offset,
                 .tether = listed != nullptr ? listed->tether : std::nullopt,
