@@ -25,8 +25,8 @@ std::optional<Span> span_under(const Permit& permit, const ScopeSpans& spans, Sc
 }
 
 // A span holds a valid time, and no pin's near edge passes that. So it is the far edges that count.
-std::optional<TetherRequest::Tie> tie_to(ScopeKey wider, ScopeKey key, const ScopeReports& reports,
-                                         const Permit& permit, const Roster& roster) {
+std::optional<TetherTie> tie_to(ScopeKey wider, ScopeKey key, const ScopeReports& reports,
+                                const Permit& permit, const Roster& roster) {
   std::vector<Testimony<Duration>> distances;
   ClusterTime after = ClusterTime::max();
   for (size_t n = 0; n < reports.replies().size(); ++n) {
@@ -41,7 +41,7 @@ std::optional<TetherRequest::Tie> tie_to(ScopeKey wider, ScopeKey key, const Sco
   }
   const auto distance = strongest_borne_out(std::move(distances), std::less{}, roster);
   if (!distance) return std::nullopt;
-  return TetherRequest::Tie{after, *distance + permit.spare()};
+  return TetherTie{after, *distance + permit.spare()};
 }
 
 BasePins::Reach BasePins::Reach::of(const Permit& permit) {

@@ -18,8 +18,8 @@ std::optional<Permit> newest_permit(const std::vector<ProbeReply>& replies);
 std::optional<Span> span_under(const Permit& permit, const ScopeSpans& spans, ScopeKey key);
 
 // Between the scope's spans and a wider scope's, as far as enough anchors of one site bear it out.
-std::optional<TetherRequest::Tie> tie_to(ScopeKey wider, ScopeKey key, const ScopeReports& reports,
-                                         const Permit& permit, const Roster& roster);
+std::optional<TetherTie> tie_to(ScopeKey wider, ScopeKey key, const ScopeReports& reports,
+                                const Permit& permit, const Roster& roster);
 
 class BasePins {
  public:

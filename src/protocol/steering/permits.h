@@ -61,23 +61,23 @@ inline Duration need_of(const Span& pin, const Span& wider, const Permit& permit
 inline constexpr Duration kGrantMargin = 500us;
 inline Duration grant_for(Duration need) { return std::max(need, 0ns) + kGrantMargin; }
 
+// At an instant after the cluster's time had passed `after`, no earlier pin of the scope reached
+// further than `distance` from the wider time.
+struct TetherTie {
+  ClusterTime after;
+  Duration distance{};
+
+  void fields(auto& visit) { visit(after, distance); }
+};
+
 // From a scope's steerer to the cluster's. It may be lost, repeated or late.
 struct TetherRequest {
-  // At an instant after the cluster's time had passed `after`, no earlier pin of the scope reached
-  // further than `distance` from the wider time.
-  struct Tie {
-    ClusterTime after;
-    Duration distance{};
-
-    void fields(auto& visit) { visit(after, distance); }
-  };
-
   ScopeKey key;
   uint64_t era = 0;
   Duration offset{};  // that it would like
   ScopeKey wider;
   Duration grant{};
-  std::optional<Tie> tie;
+  std::optional<TetherTie> tie;
   // For a scope that is unborn. These pins keep to the grant, and to an offset of that era.
   std::optional<Birth> birth;
 
@@ -85,7 +85,7 @@ struct TetherRequest {
   bool valid() const {
     const auto is_distance = [](Duration length) { return length >= 0ns && length < 24h; };
     return wider.scope < key.scope && is_distance(offset) && is_distance(grant) &&
-           is_distance(tie.value_or(Tie{}).distance);
+           is_distance(tie.value_or(TetherTie{}).distance);
   }
 };
 
