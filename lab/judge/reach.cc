@@ -6,6 +6,16 @@
 
 namespace sc::lab {
 
+namespace {
+
+bool is_pinned(bool reaches_own, bool reaches_cluster,
+               const std::optional<Reach::OwnScopes>& own_scopes) {
+  if (!own_scopes) return reaches_own || reaches_cluster;
+  return reaches_own && (reaches_cluster || !own_scopes->needs_permits);
+}
+
+}  // namespace
+
 bool exchanges(const Situation& situation, NodeId a, NodeId b) {
   return situation.passes(a, b) && situation.passes(b, a);
 }
@@ -47,9 +57,8 @@ Reach::Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exc
       const Group* own = winner(site, voters);
       for (size_t i = 0; i < members_.size(); ++i) {
         const auto in = [i](const Group* group) { return group && has(group->servers, i); };
-        const bool pinned = own_scopes_ ? in(own) && (in(of_cluster) || !own_scopes_->needs_permits)
-                                        : in(own) || in(of_cluster);
-        if (members_[i].site == site && pinned) steered_[site][voters].push_back(members_[i].id);
+        if (members_[i].site == site && is_pinned(in(own), in(of_cluster), own_scopes_))
+          steered_[site][voters].push_back(members_[i].id);
       }
     }
   }
