@@ -69,6 +69,15 @@ TEST(Scenarios, ChallengedHostsStillOutvoteFrozenOnes) {
   EXPECT_LT(exposure.longest, 5s);
 }
 
+// At about one seed in three the jump also restarts the two servers' link, which must cost no time.
+TEST(Scenarios, AJumpOfOneOfTwoServersIsNamedInTimeWheneverItComes) {
+  auto scenario = load_scenario(
+      SOURCE_DIR "/tests/sim/faults/liars/one-of-two-servers-jumps-as-hosts-reboot.toml");
+  ASSERT_TRUE(scenario) << scenario.error();
+  for (scenario->seed = 2; scenario->seed <= 8; ++scenario->seed)
+    EXPECT_THAT(simulate(*scenario).failures, IsEmpty()) << scenario->seed;
+}
+
 // All servers reboot, and nearly all of a site's hosts lose 5 ms, which far hosts are too wide to
 // show. Host h1 is the yardstick: its agent is stopped.
 struct NearFreeze {
