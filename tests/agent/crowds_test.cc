@@ -117,5 +117,79 @@ TEST(Crowds, ThatHaveNoRegionDoNotTakeTheFarthestSite) {
   }
 }
 
+// Servers stop waiting for a host's search after 30 of the lengths that it states; see watch.cc.
+struct Searching : Crowd {
+  explicit Searching(Duration cost) {
+    for (const char* name : {"e", "f", "g", "h", "i", "j"}) add_servers(name, 4);
+    for (FakeServer& server : site('a')) server.cost = cost;
+    run(10s);
+    for (FakeServer& server : servers) server.last_frame = truth();
+    for (FakeServer& server : site('a')) server.wants_handback = true;
+  }
+  // Runs for that long, and returns whether any host is still searching.
+  bool goes_on_for(Duration length) {
+    run(length);
+    waited += length;
+    Duration shortest = kLargestDuration;
+    for (FakeServer& server : site('a')) {
+      for (const Handback& handback : std::exchange(server.handbacks, {})) {
+        if (handback.searching > 0s) shortest = std::min(shortest, handback.searching);
+      }
+    }
+    EXPECT_LT(waited / 30, shortest);
+    return shortest != kLargestDuration && !testing::Test::HasFailure();
+  }
+
+  Duration waited{};
+};
+
+TEST(Crowds, EndASearchOfManySitesBeforeServersStopWaitingForIt) {
+  Searching world(5ms);
+  while (world.goes_on_for(2s)) continue;
+  EXPECT_GT(world.waited, 10s);
+}
+
+TEST(Crowds, AreStillWaitedForIfTheirPaceEndsDuringTheSearch) {
+  Searching world(20ms);
+  while (world.waited < 40s) ASSERT_TRUE(world.goes_on_for(2s));
+  for (FakeServer& server : world.site('a')) server.cost = 0ms;
+  while (world.goes_on_for(2s)) continue;
+}
+
+TEST(Crowds, ThatLoseTheirSiteLeaveOverTwoRounds) {
+  Crowd world;
+  for (FakeServer& server : world.site('a')) server.up = false;
+  const auto round_of = [&](size_t host) { return world.hosts[host].agent.counts().rounds; };
+  std::map<size_t, uint64_t> at_home;  // each host's round, as the site was lost
+  for (size_t host = 0; host < kHosts; ++host) at_home[host] = round_of(host);
+  std::map<uint64_t, size_t> leavers;  // by the rounds that they took
+  world.on_reply = [&](const World::Packet& reply) {
+    if (reply.server < 4) return;
+    if (const auto host = at_home.extract(reply.host))
+      ++leavers[round_of(reply.host) - host.mapped()];
+  };
+  world.run(4s);
+  EXPECT_TRUE(at_home.empty());
+  for (const auto& [rounds, count] : leavers) EXPECT_LT(count, kHosts * 6 / 10) << rounds;
+}
+
+TEST(Crowds, AsGuestsLeaveTheExtraRequestsToTheWidest) {
+  Crowd world;
+  for (FakeServer& server : world.site('a')) server.up = false;
+  for (FakeServer& server : world.site('b')) server.cost = 5ms;
+  for (FakeServer& server : world.site('c')) server.up = false;
+  world.run(15s);
+  for (size_t n = 0; n < kHosts; n += 10) world.hosts[n].jitter = 2ms;
+  world.run(5s);
+  uint64_t to_the_widest = 0;
+  uint64_t to_others = 0;
+  world.on_reply = [&](const World::Packet& reply) {
+    ++(reply.host % 10 == 0 ? to_the_widest : to_others);
+  };
+  world.run(10s);
+  ASSERT_EQ(world.guests(), kHosts);
+  EXPECT_GT(to_the_widest, to_others / 9 * 19 / 10);
+}
+
 }  // namespace
 }  // namespace sc::test
