@@ -34,9 +34,22 @@ The report carries a digest of the list that it answers, since a reload or a nam
 - A third source of requests showed only in traces. A host that had heard one reply was no longer cold, so after three silent rounds it asked twelve seeds at a time.
   Those rounds took 100 ms, and the queue at its own site 80 ms. A host with no span now counts one bad round in 150 ms at most.
 
+## What a review changed
+
+The first version counted a member as following unless the heartbeat named it as unheard. A steerer does that only after eight takeover times, also at the start of its epoch.
+We knew of the gap, and let it stand because a small cluster has a like one. Another model turned it into [reads out of order](bugs/strays/takeover-among-strays-hides-the-cluster.md).
+The heartbeat now also names each seat that hasn't answered this steerer within one takeover time, and only the others count as following.
+
+The reviewer also read the code for these, and found no fault. It ran none of them.
+
+- A remote handle's canvass asks seeds that are put off, and the first offer of time starts the tries again.
+- A replayed report needs a live nonce, so it answers a request that this host sent.
+- A name's addresses are separate seeds. Any that the roster doesn't have is asked at once.
+
 ## What remains
 
-A steerer names a member as unheard only after eight takeover times, also at the start of its epoch. A host that starts within that time doesn't ask that member before its first read.
-Before, it didn't either if the member was one of its contacts, as all are in a small cluster.
+A report is as old as the member's last answer, which is at most about two takeover times unless the server has stalled. A member that joins the true cluster in that time is not asked.
+But it was itself a stray when it answered, so a host of 0.6.0 that had started then would have been misled too.
+To close even that, a host would have to wait for a heartbeat and its answers at every start. We didn't build it.
 
 A host still asks up to three seeds for its first directory, since it can't tell which are near.

@@ -102,7 +102,8 @@ TEST(Change, ItsReceiptsFitTheLargestHeartbeat) {
   quorum::Heartbeat heartbeat{.successors = std::vector<ServerId>(quorum::kMostSuccessors),
                               .head = {.payload = Bytes(kLargestPayload)},
                               .unheard = Bytes(kMostServers / 8),
-                              .receipts = {{std::vector<quorum::Receipt>(quorum::kMostReceipts)}}};
+                              .receipts = {{std::vector<quorum::Receipt>(quorum::kMostReceipts)}},
+                              .quiet = Bytes(kMostServers / 8)};
   heartbeat.head.history.branches.resize(quorum::kMostBranches);
   heartbeat.head.history.ancestry = 1;
   std::ranges::generate(heartbeat.head.payload, Random{1});  // so that it can't be compressed

@@ -70,7 +70,8 @@ TEST(LargestMessages, AHeartbeatFitsItsFragments) {
   quorum::Heartbeat heartbeat{.successors = ids(quorum::kMostSuccessors),
                               .head = {.payload = noise(kLargestPayload)},
                               .unheard = Bytes(kMostServers / 8),
-                              .receipts = {{std::vector<quorum::Receipt>(quorum::kMostReceipts)}}};
+                              .receipts = {{std::vector<quorum::Receipt>(quorum::kMostReceipts)}},
+                              .quiet = Bytes(kMostServers / 8)};
   heartbeat.head.history.branches.resize(quorum::kMostBranches);
   EXPECT_LE(quorum::Packed(fullest(heartbeat)).datagrams.size(), kMostFragments);
 }

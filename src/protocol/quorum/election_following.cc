@@ -90,11 +90,11 @@ void Election::note_hearing(const Heartbeat& heartbeat) {
   std::optional<LocalTime>& since = last_leader_.lacks_membership_since;
   if (heartbeat.head.membership == context_->store.head().membership) {
     since.reset();
-    context_->unheard = heartbeat.unheard;
+    context_->quiet = heartbeat.quiet_or_unheard();
     last_leader_.deaf = is_unheard(heartbeat, *context_);
   } else {
     since = since.value_or(context_->now);
-    context_->unheard.reset();
+    context_->quiet.reset();
     last_leader_.deaf |= context_->now - *since > context_->timing().resign_after();
   }
 }

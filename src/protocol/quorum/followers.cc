@@ -25,6 +25,17 @@ uint64_t sequence_in(Epoch epoch, const Position& position) {
   return position.epoch == epoch ? position.sequence : 0;
 }
 
+// A bit for each seat, up to the last that is set.
+Bytes seats_where(const Membership& membership, const auto& holds) {
+  Bytes bits;
+  for (size_t seat = 0; seat < membership.seats().size(); ++seat) {
+    if (!holds(membership.id(seat))) continue;
+    bits.resize(seat / 8 + 1);
+    bits.back() |= 1U << seat % 8;
+  }
+  return bits;
+}
+
 }  // namespace
 
 Followers::Followers(Context& context, Epoch epoch)
@@ -323,18 +334,20 @@ std::optional<std::string> Followers::wall_in_dispute() const {
   return std::nullopt;
 }
 
+bool Followers::is_unheard(ServerId server) const {
+  return context_->now - find(server).heard > context_->timing().resign_after();
+}
+
 Bytes Followers::unheard_seats() const {
-  const Membership& membership = context_->membership();
-  Bytes bits;
-  for (size_t seat = 0; seat < membership.seats().size(); ++seat) {
-    const ServerId server = membership.id(seat);
-    if (server == context_->self ||
-        context_->now - find(server).heard <= context_->timing().resign_after())
-      continue;
-    bits.resize(seat / 8 + 1);
-    bits.back() |= 1U << seat % 8;
-  }
-  return bits;
+  return seats_where(context_->membership(),
+                     [this](ServerId server) { return is_unheard(server); });
+}
+
+// Cold hosts skip the seeds that answer, so one that has yet to do so in this epoch is quiet too.
+Bytes Followers::quiet_seats() const {
+  return seats_where(context_->membership(), [&](ServerId server) {
+    return !heard_within(server, context_->timing().takeover) && !is_unheard(server);
+  });
 }
 
 uint64_t Followers::reached(uint64_t Follower::* field) const {
