@@ -51,7 +51,8 @@ void Timetable::on_request(const HostRequest& request, bool local) {
   } else if (request.round_trip_us > 0) {
     network_.on_report(said.last_asked_ms * 1ms, request.round_trip_us * 1us);
   }
-  if (request.aim_ns == 0) return;
+  // A host says 1 ns if it has yet to measure the servers that it judged its hop by.
+  if (request.aim_ns <= 1) return;
   approach(surplus_, 1 - 1.0 * kRequestsPerPeriod * waited / period_,
            1 / std::max(8 * hosts_, 64.0));
   move_mark(Duration{request.aim_ns});
@@ -64,9 +65,12 @@ void Timetable::move_mark(Duration hop) {
   if (pace() > 0ns) under = pace() > kLongestSilence ? kUnderIfOverfull : kUnderIfPaced;
   if (mark_ == 0ns) mark_ = hop;
   mark_ += scaled(mark_, (hop > mark_ ? under : under - 1) / std::max(hosts_, 32.0));
-  // After a fault or the rush of a start, it may be far too high.
-  if (hop < (pace() > 0ns || surplus_ > 0 ? mark_ / 2 : mark_ * 3 / 4))
-    mark_ -= scaled(mark_, 1 / std::clamp(hosts_, 3.0, 64.0));
+  // After a fault or the rush of a start, it may be far too high. But a few hosts that are very
+  // near must not pull down the mark of a paced crowd, which takes many periods to raise it again.
+  const bool far_under = hop < (pace() > 0ns || surplus_ > 0 ? mark_ / 2 : mark_ * 3 / 4);
+  approach(far_under_, far_under ? 1 : 0,
+           pace() > 0ns ? 1 / std::clamp(hosts_ / 32, 1.0, 32.0) : 1);
+  if (far_under && far_under_ > 0.25) mark_ -= scaled(mark_, 1 / std::clamp(hosts_, 3.0, 64.0));
 }
 
 // The period at which the hosts would fill this share of the network, or the thread's share.

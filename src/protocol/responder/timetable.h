@@ -61,6 +61,7 @@ class Timetable {
   Duration relief_{};  // added to it while the network is over half full
   double declared_ = Capacity::kUnknown;
   double hosts_ = 0;
+  double far_under_ = 0;  // the share of the last few hops that were far under the mark
   // Means over a third of a second.
   double busy_ = 0;
   double agents_rate_ = 0;
