@@ -75,6 +75,13 @@ TEST_F(Scheduling, QueuesLeaveNoRoomToComeEarly) {
   EXPECT_EQ(steady(10ms), 1s);
 }
 
+TEST_F(Scheduling, HostsThatMetOneQueueSpreadOverAWholePeriod) {
+  settle(200ms, 1s);
+  conditions.round_trip = 80ms;
+  EXPECT_NEAR(steady(10ms, 0) / 1ms, 1500, 1);
+  EXPECT_NEAR(steady(10ms, 0.999) / 1ms, 500, 1);
+}
+
 TEST_F(Scheduling, APacedHostTakesNoMoreThanALongerPaceCanMakeUpFor) {
   for (const Phase phase : kPhases) {
     if (phase == Phase::vetting) continue;

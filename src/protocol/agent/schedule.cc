@@ -158,6 +158,11 @@ Duration Schedule::steady_gap(const Conditions& conditions) const {
   const Duration trips = (last_.phase == Phase::warming ? 2 : 1) * kTripsPerRequest *
                          std::min(last_.requests, 2) * conditions.round_trip;
   const Duration gap = std::clamp(trips, scaled(period, share), period);
+  // Hosts that met a long queue came together. If they all waited a period, they would meet again.
+  if (paced && trips > period / 2) {
+    const Duration longest = std::min(period * 3 / 2, kLongestSilence);
+    return longest - scaled(longest * 2 / 3, draw_);
+  }
   if (paced) return scaled(gap, 1 + kPacedSpread * (draw_ - 0.5));
   return scaled(gap, 1 + kSpread * (last_.missed ? 1 : draw_));
 }
