@@ -26,7 +26,7 @@ class Crowd : public testing::Test {
                                 static_cast<uint16_t>(period() / 1ms), n >= count * through};
         }
         request.round_trip_us = static_cast<uint32_t>((trip + n % 2 * stall) / 1us);
-        request.aim_ns = 100'000 + n % 101 * 1000;
+        request.aim_ns = n % 25 == 0 && odd_hop_ns > 0 ? odd_hop_ns : 100'000 + n % 101 * 1000;
         timetable.on_request(request, local);
       }
       for (int n = 0; n < flood * kStep / 1s; ++n) timetable.on_forged();
@@ -43,6 +43,7 @@ class Crowd : public testing::Test {
   Duration round_trip = 100us;
   Duration stall{};  // of every other exchange
   Duration cost{};
+  uint32_t odd_hop_ns = 0;  // of one host in 25, and of the first
   bool local = true;
   bool of_040 = false;
 };
@@ -186,6 +187,19 @@ TEST_F(Crowd, IsSlowedFurtherOnceTheNetworkCarriesMuchLess) {
   }
 }
 
+TEST_F(Crowd, IsSlowedFurtherIfTheNetworkCarriesLessStillWhileACutIsOnTrial) {
+  for (const Duration apart : {500ms, 1500ms, 3600ms, 4000ms}) {
+    timetable = {};
+    capacity = 1e9;
+    pass(3s);
+    capacity = 8000;
+    pass(apart);
+    capacity = 2000;
+    pass(25s);
+    EXPECT_LT(rate(), capacity * 0.6) << apart / 1ms;
+  }
+}
+
 TEST_F(Crowd, SpendsItsRoomBeforeThePaceNearsTheLongestSilence) {
   timetable.declare_capacity(10'000);
   for (const auto& [size, pace] :
@@ -280,6 +294,46 @@ TEST_F(Crowd, IsGivenItsMedianHopAsTheMarkWhilePaced) {
   cost = 100us;
   pass(10s);
   EXPECT_NEAR(timetable.mark() / 1us, 150, 5);
+}
+
+TEST_F(Crowd, KeepsItsMarkThoughAFewHostsSayThatTheirHopsAreTiny) {
+  for (const uint32_t hop : {1, 20'000}) {
+    timetable = {};
+    odd_hop_ns = hop;
+    hosts = 4000;
+    timetable.declare_capacity(20'000);
+    pass(20s);
+    EXPECT_NEAR(timetable.mark() / 1us, 148, 5) << hop;
+  }
+}
+
+TEST_F(Crowd, IsPacedByTheCapacityOfOtherServersUntilItsOwnIsFound) {
+  timetable.assume_capacity(10'000);
+  pass(5s);
+  EXPECT_NEAR(rate(), 3600, 100);
+  capacity = 2400;
+  for (int step = 0; step < 300; ++step) {
+    timetable.assume_capacity(10'000);
+    pass(kStep);
+  }
+  EXPECT_LT(rate(), capacity / 2);
+  EXPECT_LT(timetable.known_capacity(), 3000);
+}
+
+TEST_F(Crowd, OutgrowsTheCapacityOfOtherServers) {
+  for (int step = 0; step < 3000; ++step) {
+    timetable.assume_capacity(8000);
+    pass(kStep);
+  }
+  EXPECT_EQ(timetable.pace(), 0s);
+}
+
+TEST_F(Crowd, TellsOtherServersOfNoCutThatIsStillOnTrial) {
+  pass(2s);
+  round_trip = 2ms;
+  pass(500ms);
+  ASSERT_GT(timetable.pace(), 0s);
+  EXPECT_EQ(timetable.known_capacity(), Capacity::kUnknown);
 }
 
 }  // namespace

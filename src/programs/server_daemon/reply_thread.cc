@@ -39,6 +39,7 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   busy += other.busy;
   requests_per_s += other.requests_per_s;
   pace = std::max(pace, other.pace);
+  capacity = std::min(capacity, other.capacity);
   return *this;
 }
 
@@ -203,7 +204,9 @@ void ReplyThread::report_load(Duration busy, Duration over) {
   crowded_ = load > (crowded_ ? kCalmLoad : kCrowdedLoad);
   last_key_.reset();
   responder_.follow(briefing_.get().pace);
+  responder_.assume_capacity(briefing_.get().assumed_capacity);
   responder_.on_load(load, over);
+  counts_.capacity = responder_.known_capacity();
   counts_.pace = responder_.need();
   counts_.responder = responder_.counts();
   counts_.busy += busy;

@@ -25,6 +25,7 @@ struct Briefing {
   bool may_lease = false;                         // see why_no_leases
   Duration pace{};                                // as in the sum of all threads' counts
   double declared_capacity = Capacity::kUnknown;  // of one thread
+  double assumed_capacity = Capacity::kUnknown;   // likewise, by what its neighbours have found
 };
 
 struct ReplyCounts {
@@ -37,6 +38,8 @@ struct ReplyCounts {
   Duration busy{};
   double requests_per_s = 0;  // answered, in the last load period
   Duration pace{};            // the longest that a thread needs
+  // The least that a thread knows its network to carry.
+  double capacity = Capacity::kUnknown;
 
   uint64_t replies() const { return responder.answered + responder.timeless + by_kernel; }
 

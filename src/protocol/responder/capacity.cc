@@ -43,6 +43,14 @@ Capacity::Quality Capacity::Sample::quality() {
   return {trips.empty() ? 0ns : *quartile, loss()};
 }
 
+void Capacity::assume(double requests_per_s) {
+  if (kept_ != kUnknown || requests_per_s == kUnknown) return;
+  kept_ = std::max(requests_per_s, kLeastCongesting / 2);
+  capacity_ = std::min(capacity_, kept_);
+  if (cut_) cut_->earlier_capacity = kept_;
+  since_cut_ = 0ns;
+}
+
 void Capacity::on_report(Duration age, std::optional<Duration> round_trip) {
   const auto back = static_cast<size_t>(age / std::max(moments_.front().length, 1ns));
   Spell& then = moments_[std::clamp<size_t>(back, 1, moments_.size()) - 1];
@@ -50,7 +58,10 @@ void Capacity::on_report(Duration age, std::optional<Duration> round_trip) {
   if (age > since_cut_ || (!round_trip && then.rate() < kLeastCongesting / 16)) return;
   ++(round_trip ? then.answered : then.lost);
   trial_.add(round_trip);
-  if (cut_ && then.rate() < cut_->cause.carried * 2 / 3) quiet_.add(round_trip);
+  if (!cut_ || then.rate() >= cut_->cause.carried * 2 / 3) return;
+  quiet_.add(round_trip);
+  quiet_.length += then.length;
+  quiet_.requests += then.requests;
 }
 
 // The replies a second that reached hosts in the trial's best moment. Losses are taken to be alike
@@ -75,7 +86,9 @@ double Capacity::most_carried() const {
 Capacity::Quality Capacity::tolerated() const {
   Quality base = usual_.worst(excused_.quality);
   if (trial_.rate() > excused_.carried * 3 / 2) base.loss = usual_.loss;
-  return {2 * base.round_trip + kDelayNoise, base.loss * 3 / 2 + kLossNoise};
+  // The rise is a share of what was not lost. Otherwise heavy losses would excuse any at all.
+  return {2 * base.round_trip + kDelayNoise,
+          base.loss + (base.loss / 2 + kLossNoise) * (1 - base.loss)};
 }
 
 void Capacity::on_load(double rate, bool saturated, Duration over, Duration period) {
@@ -106,7 +119,11 @@ void Capacity::on_load(double rate, bool saturated, Duration over, Duration peri
 
 void Capacity::on_trouble(const Quality& seen, const Quality& limit) {
   since_cut_ = 0ns;
-  if (cut_ && quiet_.reports() >= kSample / 2) {
+  const bool was_quiet = cut_ && quiet_.reports() >= kSample / 2;
+  if (was_quiet && quiet_.rate() > cut_->cause.carried * (1 - quiet_.loss())) {
+    // Hosts sent no less than got through before, so it is the capacity that has fallen again.
+    cut_->cause = {};
+  } else if (was_quiet) {
     const Quality quiet = quiet_.quality();
     const Quality& cause = cut_->cause.quality;
     const bool late = quiet.round_trip > limit.round_trip;

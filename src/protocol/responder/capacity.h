@@ -35,8 +35,12 @@ class Capacity {
   // So many requests a second arrived in the last `over`, while hosts were to ask once a `period`.
   // A thread that was `saturated` lost requests itself.
   void on_load(double rate, bool saturated, Duration over, Duration period);
+  // Other servers have found this capacity. It stands for a kept one, unless there is one already.
+  void assume(double requests_per_s);
 
   double requests_per_s() const { return capacity_; }
+  // The same, without a cut that is still an experiment.
+  double settled() const { return cut_ ? cut_->earlier_capacity : capacity_; }
 
  private:
   // A quartile of so many varies by a few percent, even on a path that is all jitter.

@@ -31,6 +31,9 @@ class Timetable {
   void on_load(double busy, Duration over, Duration poll);
   // An operator says that the network carries no more requests a second to this thread.
   void declare_capacity(double requests_per_s) { declared_ = requests_per_s; }
+  // These two as `assume` and `settled` in Capacity.
+  void assume_capacity(double requests_per_s) { network_.assume(requests_per_s); }
+  double known_capacity() const { return network_.settled(); }
   // The longest `need` of the server's threads.
   void follow(Duration need) { longest_need_ = need; }
 

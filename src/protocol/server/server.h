@@ -32,6 +32,9 @@ class Server {
   // How many requests of hosts it has lately answered. The steerer pins more of a busy site's
   // servers.
   void set_load(double requests_per_s, Duration pace);
+  // Takes the requests a second that its network is known to carry, and returns what its site's
+  // other servers know of theirs. Each is infinite if unknown.
+  double share_capacity(double own);
   // The responders' count so far.
   void set_old_key_reads(uint64_t count);
   void set_slowest_poll(Duration poll);
