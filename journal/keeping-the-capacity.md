@@ -54,7 +54,7 @@ The next runs also have own steerers as the default, and the new rules for ancho
 | a cloud with 2,080 hosts a server, and a site is lost: the headline | 3.6 | 3.63 | **5.52** |
 | 60,000 hosts reboot: seconds until all are narrow | 11 | 10.7 | **19.6** |
 
-**The last two are worse, and we have not traced why.** With an earlier form of these rules alone, the cloud's headline was 3.51, and its widest read 4.15. Its calm widest is now 4.1, against 3.0 to 3.5 before
+**The last two were worse.** [A review](crowds-after-review.md) traced and mended them, and found the guess below wrong. With an earlier form of these rules alone, the cloud's headline was 3.51, and its widest read 4.15. Its calm widest is now 4.1, against 3.0 to 3.5 before
 and 3.4 to 3.9 with pacing, with or without own steerers. It rose in the step that brought the new choice of servers. A guess is that a host now judges its hop in its site's scope, and so misses retries that the cluster's scope needs.
 
 **The cost.** The smaller budget lengthens calm periods by a quarter. With 2,000 hosts a server, the calm widest went from 0.55 to 0.62 on a LAN, and from 1.94 to 2.06 in a cloud,
@@ -84,7 +84,9 @@ These ran on three cores of a busy machine, once each, and no read was out of or
 
 The trial's D became `max_requests_per_s`, which no figure here uses. Its P belongs to the choice of servers.
 
-## What is left
+## What was left
+
+The review took up all but the first of these.
 
 - **None of this has run on separate machines.** The question for 29 of them: does the smaller budget, or the rising mark, cost the widest hosts more on a jittery path than the room gains through a lost site?
   And does a capacity that is kept suit machines whose speed halves?

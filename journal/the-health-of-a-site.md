@@ -48,6 +48,6 @@ All of these ran with the servers' new rules for anchors and for capacity.
 
 ## What remains
 
-`lost-site-of-small-servers` is still wider than it was. Half of its guests wait a round, and its sound sites also pass 4 ms under the new pace.
+`lost-site-of-small-servers` is still wider than it was. Half of its guests wait a round, and its sound sites also pass 4 ms under the new pace. [A review](crowds-after-review.md) later mended that, and the cold crowd's waves.
 
 Guests spread evenly over equally near sites, whatever room those have. A cold crowd's hosts that meet one queue return together, a whole pace later, so the last reads after about 7 s.
