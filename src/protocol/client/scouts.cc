@@ -48,6 +48,9 @@ void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
       if (due(contact) && contact.rested > (next != nullptr ? next->rested : 0)) next = &contact;
     }
     if (next == nullptr) return;
+    // A site that has just come back may be wide at first, so only answers make the rests long.
+    const bool answered = next->state == Contact::State::answered;
+    next->patience = std::clamp(4 * next->patience, kIfBetter + 1, answered ? kIfWorse : kIfDown);
     // A request that may still be on its way is repeated, so that quick rounds don't outrun it.
     next->repeated = next->awaited() && std::chrono::abs(now - next->asked) <= kFarthestReply;
     if (!next->repeated) {
@@ -57,7 +60,6 @@ void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
       next->state = Contact::State::unanswered;
     }
     next->rested = 0;
-    next->patience = std::clamp(4 * next->patience, kIfBetter + 1, kIfWorse);
     out.push_back({next->address, next->nonce, Listing::servers_site});
   }
 }
