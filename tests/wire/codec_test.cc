@@ -64,7 +64,19 @@ TEST(LaterFields, AndListsMayOutgrowSixteenBits) {
     EXPECT_EQ(decode<std::vector<Next>>(bytes).value()[0].label, two[0].label);
     EXPECT_EQ(decode<std::vector<Released>>(bytes).value()[1].count, 2);
   }
-  EXPECT_FALSE(decode<Bytes>(Bytes{0xff, 0xff, 1, 0, 0, 0, 7})) << "a value has one encoding";
+  Bytes long_form(sizeof(kLongCount) + sizeof(kLongMark), 0xff);
+  append(long_form, Bytes{1, 0, 0, 0, 7});
+  EXPECT_FALSE(decode<Bytes>(long_form)) << "a value has one encoding";
+}
+
+TEST(LaterFields, KeepTheBytesOfReleasesWhoseCountsHadSixteenBits) {
+  const Next largest{1, std::string(65'533, 'x')};
+  Bytes stored = encode(Released{1});
+  stored.resize(stored.size() - 2);
+  append(stored, Bytes{0xff, 0xff, 0xfd, 0xff});
+  stored.resize(stored.size() + largest.label.size(), 'x');
+  EXPECT_TRUE(encode(largest) == stored);
+  EXPECT_TRUE(decode<Next>(stored).value_or(Next{}).label == largest.label);
 }
 
 TEST(LaterFields, AreWrittenIntoFixedRoomAlike) {

@@ -4,7 +4,8 @@
 // A struct takes part through `void fields(auto& visit) { visit(a, b, c); }`, and may add
 // `bool valid() const`, which decoding enforces. Lists and strings have a 16-bit count, optionals
 // a flag byte, and variants an index byte. A struct that may grow ends in `later(...)`.
-// A count of kLongCount or more is written as kLongCount, and then in 32 bits.
+// A count above kLongCount is written as kLongCount, then kLongMark, and then in 32 bits. So what
+// has a count of just kLongCount keeps the bytes of release 0.6.0, and must not begin as the mark.
 
 #include <algorithm>
 #include <array>
@@ -28,6 +29,7 @@ namespace sc {
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr uint16_t kLongCount = std::numeric_limits<uint16_t>::max();
+inline constexpr uint64_t kLongMark = std::numeric_limits<uint64_t>::max();
 
 template <class T>
 concept Number = (std::is_integral_v<T> || std::is_enum_v<T>) && !std::is_same_v<T, bool>;
@@ -127,18 +129,19 @@ class EncoderTo {
       const size_t size = written(*out_).size() - start;
       const uint16_t count = short_count(size);
       std::memcpy(&written(*out_)[start - sizeof(count)], &count, sizeof(count));
-      if (count != kLongCount) return;
+      if (size <= kLongCount) return;
       put_long_count(size);
       const std::span<uint8_t> bytes = written(*out_).subspan(start);
-      std::ranges::rotate(bytes, bytes.end() - sizeof(uint32_t));
+      std::ranges::rotate(bytes, bytes.end() - sizeof(kLongMark) - sizeof(uint32_t));
     }
   }
   static uint16_t short_count(size_t count) {
     return static_cast<uint16_t>(std::min<size_t>(count, kLongCount));
   }
   void put_long_count(size_t count) {
-    if (count < kLongCount) return;
+    if (count <= kLongCount) return;
     check(count <= std::numeric_limits<uint32_t>::max(), "a count fits its 32 bits");
+    put(kLongMark);
     put(static_cast<uint32_t>(count));
   }
   void put_until_blank() {}
@@ -260,9 +263,10 @@ class Decoder {
   // Each item takes a byte at least.
   size_t take_count() {
     size_t count = take<uint16_t>();
-    if (count == kLongCount) {
+    if (count == kLongCount && Decoder(in_).take<uint64_t>() == kLongMark) {
+      take<uint64_t>();
       count = take<uint32_t>();
-      require(count >= kLongCount);
+      require(count > kLongCount);
     }
     require(count <= in_.size());
     return count;
