@@ -18,6 +18,8 @@ A cloud with 2,080 hosts a server loses a site. Each row adds to the one above. 
 
 That is level with the old figure. It still just misses the scenario's limits: 3.604 against 3.6, and a widest read of 4.08 against 4.
 With 5,000 hosts a server the headline is 4.23. It had been 4.96, and then 6.09. The slice `guests` holds its three limits on seed 72, and `three-servers-lost` has 1.42 against 1.4 on seed 22, from 1.78.
+On seeds that we had not used for this, the lost site has 3.65 (3.67 before the new pacing), and 4.28 with 5,000 hosts a server. `guests` holds again, with 2.497 against 2.5.
+`three-servers-lost` has 1.47 on seed 23, and 1.74 against 1.7 in the region. `cold-crowd` still misses its limit.
 
 **Wrong guesses.** Judging hops in the cluster's scope, and probing without turns, left 4.78: these hosts went by that scope already. Dropping the turns gained little until the marks were right.
 A quarter of the hosts on servers four times as slow was no model of the scenario, since the servers' own packets then take much of each interface.
@@ -35,7 +37,7 @@ The hosts came in a wave every 2.2 s, which filled the interfaces, with a lull b
 | with the draw | 10.8 |
 | and the mended mark | 6.9; 7.5 in the whole scenario |
 
-Those drew from 31% to 125% of the period. We then took 50% to 150%, so that the mean load stays the same. Either range shrinks to end at the longest silence. That gave 7.6 on another seed.
+Those drew from 31% to 125% of the period. We then took 50% to 150%, so that the mean load stays the same. Either range shrinks to end at the longest silence. That gave 7.4 in the whole scenario, and 7.6 on another seed.
 
 ## A restarted server
 
@@ -52,6 +54,8 @@ Three of five servers restart in turn, beside 1,500 hosts. The widest on four se
 
 The cost: a stronger machine starts at its neighbours' capacity, and doubles that in two minutes at best. A site of two servers, or one that loses most of its servers at once, still has to find it again.
 This has not run in the whole target, nor on real processes with several reply threads.
+
+Guests still choose among their region's sites without regard to room. In the whole target they went to the one with restarted servers, which named no pace, so this rule may have removed the reason.
 
 ## What else we tried to break
 
