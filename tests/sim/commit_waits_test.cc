@@ -16,8 +16,7 @@ namespace {
 
 // With no faults, no coordinates and no favourite, and with a wait for every stamp in each scope.
 Scenario plain(Scenario scenario, uint32_t level) {
-  // A scope's first steerer may have to wait out two holds, which the median must not show.
-  scenario.duration = 3s + 8 * scenario.settings.takeover_after;
+  scenario.duration = 5s;
   scenario.faults.clear();
   scenario.expect = {.recovered = 250ms};
   scenario.load = {.stamps_per_s = 500, .commit_wait = 1, .scopes = true};
@@ -134,6 +133,7 @@ TEST_P(CommitWaitsOfADrawnLayout, AreForetoldByStatus) {
 TEST_P(CommitWaitsOfADrawnLayout, AreForetoldByInit) {
   const Scenario layout = drawn_layout(GetParam());
   Scenario scenario = plain(layout, 4 - GetParam() % 2);
+  scenario.duration = 12s;  // after its birth, a scope may have to wait out two holds
   scenario.settings.places = layout.settings.places;
   if (scenario.sites.size() > 2) scenario.sites.back().servers = 0;
   Geography given;

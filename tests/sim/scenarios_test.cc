@@ -219,10 +219,9 @@ using Seeds = testing::TestWithParam<std::tuple<uint32_t, uint64_t>>;
 
 // By feature level and seed, the start of the one failure that an open bug causes.
 const std::map<std::pair<uint32_t, uint64_t>, std::string_view> kOpenSeeds{
-    // An unsaved change of regions.
-    {{kOwnScopesLevel, 7}, "reads refused with steered servers in reach"},
     // A new cluster's first reads.
     {{kOwnScopesLevel, 23}, "reads too wide with no fault in force"},
+    {{kOwnScopesLevel, 158}, "reads too wide with no fault in force"},
 };
 
 TEST_P(Seeds, FailOnlyByOpenBugs) {

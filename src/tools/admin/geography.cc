@@ -79,9 +79,7 @@ std::vector<std::string> anchors_in(const std::vector<std::string>& sites, const
 std::map<std::string, Duration> pin_widths(const Roster& roster, const Geography& geography,
                                            const Region* region) {
   const auto sites = serving_sites(roster, region);
-  // A region's own steerer hears of no link that leaves it.
-  const bool own_steerer = roster.settings.feature_level >= kOwnScopesLevel;
-  const Delays delays(own_steerer ? sites : serving_sites(roster), geography.pairs);
+  const Delays delays(serving_sites(roster), geography.pairs);
   std::map<std::pair<std::string, std::string>, Duration> rooms;
   for (const std::string& site : sites) rooms[{site, site}] = -geography.local_trip(site).least / 2;
   for (const SitePair& pair : geography.pairs) {
