@@ -1,5 +1,6 @@
 #include "protocol/server/site_capacity.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <string>
@@ -12,7 +13,7 @@ uint32_t after_hearing(const std::vector<uint32_t>& neighbours) {
   Roster roster;
   SiteCapacity site;
   const auto add = [&](const std::string& site_name, uint32_t capacity) {
-    const Member member{.name = "s" + std::to_string(roster.members.size()), .site = site_name};
+    const Member member{.name = fmt::format("s{}", roster.members.size()), .site = site_name};
     roster.members.push_back(member);
     site.on_reply(member.id(), capacity);
   };
