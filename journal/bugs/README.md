@@ -103,6 +103,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A rebooted host's first read comes late after a handback](handbacks/first-span-after-handback.md)
 - [Hosts of a dead site never handed the time to another](handbacks/hosts-of-dead-site-never-hand-back.md)
 - [Hosts whose own servers were cut off never handed the time to the majority](handbacks/hosts-with-own-servers-never-hand-back.md)
+- [A site whose servers came back late believed its near hosts](handbacks/late-site-believes-its-near-hosts.md)
 - [Hosts with a long poll never handed the time back](handbacks/long-poll-never-hands-back.md)
 - [A vote was compared with a median of any time, and overflowed](handbacks/median-of-any-time-overflows.md)
 - [Nearly all of a site's hosts set its time, though most of all hosts are sound](handbacks/nearly-all-near-hosts-set-the-time.md)
@@ -140,6 +141,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Remote reads never left a site without frames](hosts/remote-reads-stay-with-frameless-site.md)
 - [Remote reads in a slow site's scope timed out with no fault](hosts/remote-site-read-times-out.md)
 - [A host ignored removed servers that it knew as contacts](hosts/removed-contact-leads-host-nowhere.md)
+- [A host judged a returning site by its first answer](hosts/returning-site-is-judged-by-its-first-answer.md)
 - [The transmit stamp of a flooded copy gave wrong spans](hosts/stamp-of-a-flooded-copy.md)
 
 ## installation
@@ -216,6 +218,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 - [A list in `after` was taken for one missing id](ledgers/after-list-is-misread.md)
 - [A list in `after` with tabs or line breaks was taken for one missing id](ledgers/after-list-with-tabs-is-misread.md)
+- [A broken link left half of a transfer in the example's ledger](ledgers/broken-link-halves-a-transfer.md)
 - [A clear span in one scope vouched for the others](ledgers/clear-cluster-span-hides-sites-window.md)
 - [The manual overstated what spans prove after a commit wait](ledgers/commit-waited-ledger-is-unproved.md)
 - [A CSV file cut in its last cell gave false verdicts](ledgers/csv-cut-in-its-last-cell.md)
@@ -251,6 +254,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## liars
 
+- [A server in dispute waited for a peer that had already answered](liars/dispute-waits-for-a-peer-that-has-answered.md)
 - [A remote handle believed one server after its cut had healed](liars/healed-remote-handle-believes-one-server.md)
 - [Servers believe one liar on a change that was never saved](liars/lost-change-leaves-servers-unmasked.md)
 - [Hosts kept a roster that the cluster never saved](liars/lost-change-stays-with-hosts.md)
@@ -335,6 +339,10 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [With a long poll, servers had no pace to ask for](load/hurried-hosts-of-a-long-poll.md)
 - [What waited for one peer stopped datagrams to all](load/one-peer-fills-a-socket.md)
 - [Replies that filled a slow link's queue crowded out heartbeats](load/replies-crowd-out-heartbeats.md)
+- [A second fall of the capacity was excused for good](load/second-collapse-is-excused.md)
+- [Servers forgot their capacity, and slowed hosts for a late network](load/servers-forget-their-capacity.md)
+- [The steerer of 96 servers was deposed by its own traffic](load/steerer-is-deposed-by-its-own-traffic.md)
+- [A crowd's mark fell to nothing, and stayed there](load/the-mark-fell-to-nothing.md)
 
 ## membership
 
@@ -352,6 +360,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A candidate whose disk hung blocked every election](membership/hung-candidate-blocks-the-election.md)
 - [`status` prescribed a `recover` that no server could take](membership/init-files-after-replacing-all.md)
 - [An acknowledged change lost to older disks](membership/last-change-loses-to-older-disks.md)
+- [A lost fetch held frames up](membership/lost-fetch-holds-up-frames.md)
 - [Twenty changes at once never ended](membership/many-admins-livelock.md)
 - [Rebuilding the first servers founded a second cluster](membership/member-add-hands-out-founding-record.md)
 - [`member add` overwrote an edited `server.toml`](membership/member-add-overwrites-edited-config.md)
@@ -606,6 +615,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A `recover` that was refused had removed half of the servers](recover/refused-word-evicts-half.md)
 - [One agent that kept restarting held up `recover` for good](recover/restarting-agent-stalls-recover.md)
 - [A running `recover` repeats its word in the next outage](recover/running-recover-vouches-for-the-next-outage.md)
+- [Servers stopped waiting for a host's search when its pace ended](recover/search-outlasts-the-watch-as-a-pace-ends.md)
 - [A survivor without seats blocked an election](recover/seatless-survivor-blocks-election.md)
 - [Spans widened for good after `recover`](recover/spans-widen-for-good-after-recover.md)
 - [`status` named `--down-for` where it did nothing](recover/status-names-a-useless-word.md)
@@ -636,6 +646,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 - [`recover` gave up the step to level 4](scopes/all-disks-go-back-past-level-4.md)
 - [Another site's lost change took a host's region away](scopes/another-sites-lost-change-takes-the-region.md)
+- [A bad link widens a scope that has its own steerer](scopes/bad-links-widen-an-own-scope.md)
 - [A birth's tie is in the wrong era](scopes/birth-tie-in-the-wrong-era.md)
 - [A claim on the cluster's scope would spoil a voter's disk](scopes/claim-on-the-clusters-scope.md)
 - [A congested link to other sites cost a site its own scope](scopes/congested-wan-costs-a-site-its-scope.md)
@@ -645,9 +656,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Hosts took up to 38 s to join a new region](scopes/host-site-slow-to-join-region.md)
 - [Hosts and remote reads stayed with sites that lacked their region](scopes/hosts-stay-with-sites-that-lack-their-region.md)
 - [A brisk scope's new era began below its last](scopes/lead-of-a-brisk-scope.md)
+- [A cluster at feature level 4 could be raised to level 5](scopes/level-4-raised-to-base-pins.md)
+- [Long holds beside a low refusal limit left sites with no time](scopes/long-holds-leave-scopes-no-time.md)
+- [A permit spares too little for a pin's hold](scopes/permit-spares-too-little-for-a-hold.md)
 - [Hosts never found their region among more than eight sites](scopes/region-beyond-eight-sites-never-found.md)
+- [A region that comes back starts wide](scopes/region-that-comes-back-starts-wide.md)
 - [A restart beside a cut leaves a scope wide](scopes/restart-beside-a-cut-leaves-a-scope-wide.md)
 - [A restarted agent shunned its own cut-off site](scopes/restarted-agent-shuns-its-cut-off-site.md)
+- [A restored cluster gave a region two steerers](scopes/restored-cluster-chooses-another-outsider.md)
 - [A restored site began its era below the cluster's date](scopes/restored-site-begins-below-the-clusters-date.md)
 - [At level 4, a scope began anew without allowing for its past](scopes/scopes-that-lose-their-past.md)
 - [A past lie kept a sound anchor from its pins](scopes/seed-64017589.md)
@@ -663,6 +679,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [At feature level 4, a site's era ignored its hosts' stored frames](scopes/site-era-ignores-the-hosts-frames.md)
 - [A site that reboots in a cut refuses reads in its own scope](scopes/site-that-reboots-in-a-cut-refuses.md)
 - [A slow peer leaves its site's scope unpinned](scopes/slow-peer-unpins-site-scope.md)
+- [An unsaved change of regions cost hosts their region](scopes/unsaved-change-costs-hosts-their-region.md)
 
 ## steering
 
@@ -697,6 +714,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## steps
 
+- [A late line takes the wall clock back](steps/a-late-line-takes-the-wall-clock-back.md)
 - [A covered freeze starts a late probation](steps/covered-freeze-starts-a-late-probation.md)
 - [A freeze and a lag widen a host at once](steps/freeze-and-lag-widen-a-host-at-once.md)
 - [Frozen servers resume below later reads](steps/frozen-servers-resume-below-later-reads.md)
@@ -748,12 +766,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A stray stalls `recover` after a restore at new addresses](strays/stray-stalls-recover-after-restore.md)
 - [A recovered stray took a change while the cluster was between steerers](strays/stray-takes-change-during-takeover.md)
 - [A stray with a member's name took the commands](strays/stray-with-reused-name-captures-commands.md)
+- [A takeover among strays hid the cluster from hosts that started](strays/takeover-among-strays-hides-the-cluster.md)
 - [Takeovers let strays outnumber the cluster](strays/takeovers-make-strays-outnumber-the-cluster.md)
 - [`member wait-to-stop` went by a stray](strays/wait-to-stop-goes-by-a-stray.md)
 
 ## upgrades
 
 - [A backup that missed eras of 0.3.0 sends stamps back](upgrades/backup-misses-eras-of-last-release.md)
+- [Commands mislead during and after the rise to level 5](upgrades/commands-mislead-around-level-5.md)
 - [Old and new daemons didn't keep each other out of a folder](upgrades/last-release-shares-a-locked-folder.md)
 - [A lost site could not be removed at feature level 1](upgrades/level-1-lost-site-deadlock.md)
 - [The last release's `hosts` and `status --check` failed in an upgrade](upgrades/old-command-fails-once-a-host-has-moved.md)
@@ -763,6 +783,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A server that was rolled back could not start beside the holder of its ports](upgrades/rollback-beside-the-holder-cannot-start.md)
 - [An agent that was rolled back rejected `--data-dir`](upgrades/rollback-rejects-the-data-dir.md)
 - [A stray that ran 0.3.0 took the commands](upgrades/stray-of-last-release-takes-commands.md)
+- [The table of scopes could outgrow release 0.6.0](upgrades/table-of-scopes-outgrows-the-last-release.md)
 - [An upgrade from 0.2.0 left the scope offset at 125 ms](upgrades/upgrade-leaves-offset-125ms.md)
 - [An upgrade silenced every reference for a poll](upgrades/upgrade-silences-every-reference.md)
 - [At long frames, an upgraded site cost the old ones their pins](upgrades/upgrade-unpins-old-site.md)
@@ -845,6 +866,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A failed look at the page listed an old list as clear](windows/failed-look-lists-an-old-list-as-clear.md)
 - [A freeze across a new era got no window](windows/freeze-across-an-era-no-window.md)
 - [A freeze that a step of the wall clock ended got no window](windows/freeze-then-wall-step-no-window.md)
+- [Frozen servers challenged sound hosts without a witness](windows/frozen-servers-challenge-without-witnesses.md)
 - [Clocks that jumped forward and back got a window that missed every wrong span](windows/jump-and-back-ends-window-early.md)
 - [A small jump during a long cut gets no window](windows/jump-while-cut-off-no-window.md)
 - [A jumped host hides in a stepped server's span](windows/jumped-host-hides-in-a-stepped-servers-span.md)
