@@ -66,3 +66,8 @@ A frame of 0.6.0 still decodes. Opening it drops the other timelines and clears 
 That offset rises as it did, since 0.6.0 and the births of level 4 rest on it.
 
 The rule's random play had covered the proof from the cluster's pins, but not the one from permits that replaced it. Once ported, it found [a permit that spared too little](bugs/scopes/permit-spares-too-little-for-a-hold.md).
+
+## The swarm on the finished step
+
+2,000 fresh seeds from 5202700001, at 0254f5d3, gave no wrong answer. Fifteen failed otherwise, where 0.6.0 failed 11 of another 2,000: thirteen by width, and two by refused reads (5202701215 and 5202701824).
+None of them has been traced. The judge put wide reads in 163 seeds down to a scope that was cut off, which leases are to mend.

@@ -133,6 +133,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Cold hosts backed off from servers that answered](hosts/cold-hosts-back-off-from-servers-that-answer.md)
 - [Hosts of another site never found servers that had moved](hosts/far-hosts-never-find-moved-servers.md)
 - [A host that had polled fast was listed as silent](hosts/fast-poll-makes-hosts-silent.md)
+- [A pool's favourites outlive a shorter directory](hosts/favourites-outlive-a-shorter-directory.md)
 - [A first span came from the site that the host had just left](hosts/first-span-comes-from-the-site-just-left.md)
 - [Hosts never handed the time to servers that were back at their old addresses](hosts/hosts-never-follow-a-move-back.md)
 - [An idle remote handle believed one server of a site that had grown](hosts/idle-remote-trusts-withdrawn-site.md)
