@@ -9,4 +9,4 @@ That was harmless until ranking began to ask for the favourites' pace, which it 
 
 **Cost.** None.
 
-**Tests.** The simulated scenarios in which servers are removed, under the library's assertions. It has no test of its own.
+**Tests.** `Recover.GivesTimeAgainOnceASecondServerHasItFromThreeHosts` met it under the sanitizers. It has no test of its own.
