@@ -89,6 +89,25 @@ All hosts had read after 9.9 s. The only elections were the founding one and the
 When Mahwah was lost, its region's steering went to Carteret, the busiest site. A region's successors are not ranked by room.
 Nor could paces have ranked them, since both sites' had stopped at 2 s. **This is open.**
 
+## The whole target, with all of these rules
+
+11d91b88 and 3f1e673e played three fresh seeds, 73101 to 73103, in turn on 32 idle cores. No read was wrong. The figures are the widest reads, in ms.
+
+| limit | one steerer | own steerers, and the rules for load |
+| --- | --- | --- |
+| surviving sites, 1.4 | 38.0, 44.7, 38.8 | 4.59, 4.64, 5.03 |
+| Mahwah, 1.4 | 6.67, 4.78, 8.21 | **1.14, 1.13, 1.25** |
+| sound regions, 1.7 | 6.75, 6.66, 7.25 | 3.63, 3.61, 3.33 |
+| New Jersey, 1.7 | 36.0, 38.4, 39.1 | 2.51, 2.04, 2.12 |
+| the same without Mahwah's servers, 2.5 | 7.58, 9.02, 9.63 | 3.69, 3.78, 4.07 |
+| the cluster in America and Europe, 60 | 68.1, 91.0, 91.3 | **56.6, 56.7, 56.9** |
+| the cluster in Asia, 60 | 89.9, **58.3, 59.6** | **55.7, 56.1, 55.5** |
+| takeovers | 16, 7, 14 | 1, 1, 1 |
+| until all hosts read, s | 34.3, 32.5, 34.7 | 10.9, 9.6, 10.3 |
+| time to play, s | 310, 271, 270 | 152, 153, 154 |
+
+The worst site is always Frankfurt, in its cut, which only leases can mend. The two limits in New Jersey have not been traced on these runs.
+
 ## Options that we did not take
 
 | option | why not |

@@ -31,8 +31,7 @@ target_link_libraries(shard_narrowing PRIVATE spanclock Threads::Threads)
 set_target_properties(shard_narrowing PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
 add_test(NAME shards.narrowing COMMAND shard_narrowing)
-add_test(NAME shards.narrowing_without_the_wait COMMAND shard_without_local_wait)
+add_test(NAME shards.narrowing_without_the_wait
+         COMMAND sh -c "\"$0\" | grep 'lacks an earlier commit'" $<TARGET_FILE:shard_without_local_wait>)
 set_tests_properties(shards.narrowing shards.narrowing_without_the_wait
                      PROPERTIES LABELS shards TIMEOUT 60)
-set_tests_properties(shards.narrowing_without_the_wait
-                     PROPERTIES PASS_REGULAR_EXPRESSION "lacks an earlier commit")

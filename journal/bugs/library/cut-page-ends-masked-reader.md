@@ -21,3 +21,5 @@ The tester of this fix, a model, found that it missed `read` and `now_utc` (`cut
 **Left.** A thread that blocks it after its first read, or a later handler that doesn't pass it on.
 
 **Tests.** The case `cut_page_ends_masked_reader`. `cut_page_ends_reader_that_masks_later` is expected to fail.
+
+**It came back once, before a release.** Tokens made `open` look up the era, and that call unblocked the signal as if it were a read. A program that blocked signals after `open` then had no first read left. The case caught it.

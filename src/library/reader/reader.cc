@@ -471,7 +471,6 @@ int Reader::find_era(Scope kind, ScopeNow& out) {
   if (fake_) {
     fake_->find_era(kind, out, seen);
   } else {
-    admit_bus_errors();
     const PageView& page = attachment_.load(std::memory_order_acquire)->page;
     const PageView::Loaded loaded = page.load(kind);
     // After the slot, since the agent writes it before one.

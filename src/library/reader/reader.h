@@ -51,7 +51,8 @@ class Reader {
   int read_named(spanclock_reading& out);
   // In the handle's scope, and in the others that have a span.
   int read_all(PerScope<spanclock_reading>& out);
-  // All of `out` but its span, for any of the host's scopes. Call it once attached.
+  // All of `out` but its span, for any of the host's scopes. Call it once attached. It is no
+  // read, so it leaves the thread's signals alone: a program may block them after `open`.
   int find_era(Scope kind, ScopeNow& out);
   int read_monotonic(Span& out);
   int read_utc(UtcSpan& out);
