@@ -10,6 +10,7 @@
 
 #include "common/wire/return_address.h"
 #include "protocol/responder/admission.h"
+#include "rig/rig.h"
 #include "support/basics.h"
 
 namespace sc::test {
@@ -127,11 +128,6 @@ TEST_P(Lanes, AFloodThatKnowsOnlyTheClusterSharesNoLaneWithThoseWhoHaveAKey) {
 
 TEST_P(Lanes, ASecondServerCannotShareThePort) {
   EXPECT_THAT(error_of(open_shared_port(lanes.front().local(), 1)), testing::HasSubstr("in use"));
-}
-
-// Other tests run meanwhile, and would take ports on 127.0.0.1 that were free a moment ago.
-Address own_loopback() {
-  return Address::v4(127U << 24U | 1U << 23U | static_cast<uint32_t>(getpid()), 0);
 }
 
 // A child between fork and exec has such copies, and so has a process that inspects this one.

@@ -2,6 +2,8 @@
 
 // A cluster of one site on loopback, each server a real process. Servers go by their index.
 
+#include <unistd.h>
+
 #include <functional>
 #include <optional>
 
@@ -14,6 +16,11 @@
 
 namespace sc::test {
 
+// Other tests run meanwhile, and would take ports on 127.0.0.1 that were free a moment ago.
+inline Address own_loopback() {
+  return Address::v4(127U << 24U | 1U << 23U | static_cast<uint32_t>(getpid()), 0);
+}
+
 struct Place {
   Address address;
   std::vector<std::string> launcher;  // a command that becomes the program named after it
@@ -21,7 +28,7 @@ struct Place {
 
 struct RigOptions {
   size_t servers = 3;
-  Address ip = Address::v4(0x7f000001, 0);
+  Address ip = own_loopback();
   std::string program = SPANCLOCK_SERVER;
   bool software_clocks = true;
   Settings settings;
