@@ -16,7 +16,7 @@
 namespace sc::lab {
 namespace {
 
-constexpr rlim_t kLongestCpuSeconds = 600;
+constexpr rlim_t kLongestCpuSeconds = rlim_t{600} * SPANCLOCK_SLOWDOWN;
 
 // A child process. It leaves its result in a file, or else its last words.
 class Trial {
