@@ -1,0 +1,19 @@
+#pragma once
+
+// A site or region that is cut off goes on steering, with pins that are *leased*: whatever derives
+// from them counts only until the scope's time reaches their expiry. So a scope that has lost its
+// history can wait them all out, and start again from the wider time. See spec/leases.md.
+
+#include "common/time/span.h"
+
+namespace sc {
+
+// From a frame's mark to its expiry.
+inline constexpr Duration kLease = 10s;
+
+// A live span proves that the scope has not started again since. So all spans that are live at one
+// instant hold the same time, and may narrow each other and share their latest expiry. A span that
+// is not live may be of another time, and no edge of a leased span may enter a base span.
+inline bool is_live(const Span& leased, ClusterTime expiry) { return leased.latest <= expiry; }
+
+}  // namespace sc
