@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/quorum/watch.h"
+#include "protocol/recovery/watch.h"
 
 namespace sc {
 namespace {

@@ -211,7 +211,7 @@ TEST(HighWaterMark, CannotStopAClusterThatWorks) {
 
 TEST(HighWaterMark, CannotUseUpTheEpochs) {
   Story world({.members = 1});
-  world[0].host = HighWaterMark{.epoch = quorum::kLargestCounter};
+  world[0].host = HighWaterMark{.epoch = kLargestCounter};
   world.reboot(0);
   ASSERT_TRUE(world.calm_down());
   EXPECT_LT(world.history.last_epoch(), kLargestExactInJson);
@@ -219,7 +219,7 @@ TEST(HighWaterMark, CannotUseUpTheEpochs) {
 
 TEST(HighWaterMark, CannotUseUpTheCountOfChanges) {
   Story world({.members = 1});
-  world[0].host = HighWaterMark{.changes = quorum::kLargestCounter};
+  world[0].host = HighWaterMark{.changes = kLargestCounter};
   world.reboot(0);
   EXPECT_TRUE(world.calm_down());
 }

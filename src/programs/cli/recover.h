@@ -3,7 +3,7 @@
 // What `recover` for the cluster shares with `recover` for one site or region.
 
 #include "programs/cli/commands.h"
-#include "protocol/quorum/word.h"
+#include "protocol/recovery/word.h"
 
 namespace sc::cli {
 

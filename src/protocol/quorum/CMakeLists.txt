@@ -1,1 +1,1 @@
-spanclock_part(quorum spanclock_cluster spanclock_steering)
+spanclock_part(quorum spanclock_recovery)

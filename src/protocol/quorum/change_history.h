@@ -19,9 +19,6 @@
 
 namespace sc::quorum {
 
-// Counters from outside are refused above this, which leaves room to count on from any of them.
-inline constexpr uint64_t kLargestCounter = uint64_t{1} << 62;
-
 // The changes after the `from`th, up to the next branch, were made since this resumption.
 struct Branch {
   Epoch resumed_in = 0;

@@ -1,1 +1,1 @@
-spanclock_part(recovery spanclock_quorum spanclock_steering spanclock_sync)
+spanclock_part(recovery spanclock_steering spanclock_sync)

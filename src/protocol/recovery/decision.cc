@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/quorum/admin.h"
 #include "protocol/recovery/remedies.h"
 #include "protocol/recovery/saved_horizon.h"
 

@@ -15,8 +15,8 @@
 
 #include "protocol/cluster/outage.h"
 #include "protocol/cluster/status.h"
-#include "protocol/quorum/era_floor.h"
-#include "protocol/quorum/watch.h"
+#include "protocol/recovery/era_floor.h"
+#include "protocol/recovery/watch.h"
 #include "protocol/steering/frame.h"
 
 namespace sc {

@@ -84,17 +84,16 @@ History with_lost_frames(const Frame& last, const std::vector<ProbeReply>& repli
       .shown = basis};
 }
 
-History history_of(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum,
-                   std::optional<ClusterTime> steered_until) {
+History history_of(const Frame& last, const std::vector<ProbeReply>& replies, const Roster& roster,
+                   bool frames_lost, ClusterTime heard, std::optional<ClusterTime> steered_until) {
   Era era = last.era;
   for (const ProbeReply& reply : replies)
     if (reply.era.id > era.id && reply.report.times.cluster().span()) era = reply.era;
   // Hosts know of any frames that copies of these servers made, or that their disks have lost.
-  const ClusterTime heard = quorum.watch().value_or(Watch{}).basis;
-  if (era == last.era && !quorum.payload_incomplete() && heard <= last.horizon)
+  if (era == last.era && !frames_lost && heard <= last.horizon)
     return whole_history(last, replies, steered_until);
-  History history = with_lost_frames(era == last.era ? last : Frame{era}, replies, *quorum.roster(),
-                                     steered_until);
+  History history =
+      with_lost_frames(era == last.era ? last : Frame{era}, replies, roster, steered_until);
   history.shown = std::max(history.shown, heard);
   return history;
 }

@@ -5,7 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/quorum/quorum.h"
 #include "protocol/steering/messages.h"
 #include "protocol/steering/rule.h"
 
@@ -19,9 +18,11 @@ History with_lost_frames(const Frame& last, const std::vector<ProbeReply>& repli
                          const Roster& roster,
                          std::optional<ClusterTime> steered_until = std::nullopt);
 
-// The cluster's, for one round of reports. Its era is 0 if no server knows of one. `steered_until`
-// is what `horizon_by_word` made of the same round.
-History history_of(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum,
+// The cluster's, for one round of reports. Its era is 0 if no server knows of one. `frames_lost`
+// is the register's account, and `heard` the newest frame that a host has shown. `steered_until` is
+// what `horizon_by_word` made of the same round.
+History history_of(const Frame& last, const std::vector<ProbeReply>& replies, const Roster& roster,
+                   bool frames_lost, ClusterTime heard,
                    std::optional<ClusterTime> steered_until = std::nullopt);
 
 // A horizon that no frame before the history's gap passed, on an operator's word that nobody else

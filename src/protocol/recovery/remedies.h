@@ -10,7 +10,7 @@
 #include "common/wire/address.h"
 #include "protocol/cluster/outage.h"
 #include "protocol/cluster/status.h"
-#include "protocol/quorum/word.h"
+#include "protocol/recovery/word.h"
 
 namespace sc {
 

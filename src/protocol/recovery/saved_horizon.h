@@ -8,8 +8,7 @@
 
 #include <optional>
 
-#include "protocol/quorum/register.h"
-#include "protocol/steering/frame.h"
+#include "protocol/steering/stored_frame.h"
 
 namespace sc {
 

@@ -1,1 +1,1 @@
-spanclock_part(server spanclock_recovery)
+spanclock_part(server spanclock_quorum)

@@ -6,7 +6,7 @@
 
 #include "common/base/random.h"
 #include "protocol/cluster/roster.h"
-#include "protocol/quorum/other_clocks.h"
+#include "protocol/recovery/other_clocks.h"
 
 namespace sc {
 

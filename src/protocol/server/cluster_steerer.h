@@ -3,8 +3,8 @@
 // One term of steering the cluster's time, whose frames the quorum commits.
 
 #include "protocol/quorum/quorum.h"
-#include "protocol/recovery/eras.h"
 #include "protocol/recovery/saved_horizon.h"
+#include "protocol/server/eras.h"
 #include "protocol/server/steerer.h"
 #include "protocol/steering/permits.h"
 

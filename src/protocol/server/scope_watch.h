@@ -5,7 +5,7 @@
 // does.
 
 #include "common/wire/codec.h"
-#include "protocol/quorum/watch.h"
+#include "protocol/recovery/watch.h"
 
 namespace sc {
 

@@ -91,7 +91,7 @@ class Scopes {
     std::unique_ptr<ScopeSteerer> steerer;
     ServerId succeeds = 0;     // the steerer that asked for that term
     bool interrupted = false;  // a pause has just ended this server's term
-    std::optional<quorum::Watcher> watcher;
+    std::optional<Watcher> watcher;
     StoredFrames stored;  // as hosts have told them in this outage
     bool keeps_time = false;
     std::optional<ClusterTime> tied_at;  // as in the holder's last claim

@@ -9,6 +9,13 @@
 
 namespace sc {
 
+// When a majority must have a payload, or a later one, on disk.
+enum class Durability : uint8_t {
+  none,
+  soon,  // while proposals go on
+  before_commit,
+};
+
 Bytes payload_of(const Frame& frame);
 // An empty payload gives a frame with no era. Nothing, if it can't be decoded.
 std::optional<Frame> frame_in(ByteView payload);

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/quorum/scope_word.h"
+#include "protocol/recovery/scope_word.h"
 #include "tools/admin/view.h"
 
 namespace sc {

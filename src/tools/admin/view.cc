@@ -8,7 +8,7 @@
 #include "common/base/vectors.h"
 #include "common/base/version.h"
 #include "protocol/quorum/waits.h"
-#include "protocol/quorum/word.h"
+#include "protocol/recovery/word.h"
 #include "tools/admin/cuts.h"
 #include "tools/admin/expected.h"
 #include "tools/admin/oscillators.h"
@@ -23,7 +23,7 @@ namespace {
 constexpr Duration kLeadWorthTelling = 1s;
 
 template <class T>
-Duration quantile(const std::vector<T>& all, Duration T::* part, double share = 0.5) {
+Duration quantile(const std::vector<T>& all, Duration T::*part, double share = 0.5) {
   auto values = mapped(all, part);
   std::ranges::sort(values);
   const double rank = share * static_cast<double>(values.size() - 1);

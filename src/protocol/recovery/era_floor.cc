@@ -1,4 +1,4 @@
-#include "protocol/quorum/era_floor.h"
+#include "protocol/recovery/era_floor.h"
 
 #include "protocol/steering/stored_frame.h"
 

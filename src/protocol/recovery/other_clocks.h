@@ -9,9 +9,9 @@
 #include "common/wire/address.h"
 #include "common/wire/later.h"
 #include "protocol/cluster/last_era.h"
-#include "protocol/quorum/stored_frames.h"
-#include "protocol/quorum/wall_estimate.h"
-#include "protocol/quorum/word.h"
+#include "protocol/recovery/stored_frames.h"
+#include "protocol/recovery/wall_estimate.h"
+#include "protocol/recovery/word.h"
 
 namespace sc {
 

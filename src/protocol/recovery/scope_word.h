@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "protocol/cluster/scope_table.h"
-#include "protocol/quorum/word.h"
+#include "protocol/recovery/word.h"
 
 namespace sc {
 

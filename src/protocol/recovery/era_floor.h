@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "common/base/bytes.h"
-#include "protocol/quorum/wall_estimate.h"
+#include "protocol/recovery/wall_estimate.h"
 
 namespace sc {
 

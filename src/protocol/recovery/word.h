@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "common/time/units.h"
+
 namespace sc {
 
 enum class Word : uint8_t {
@@ -22,6 +24,7 @@ enum class Word : uint8_t {
 };
 
 inline constexpr Word kLastWord = Word::hosts_gone_undated;
+inline constexpr Duration kLongestDownFor = 1000h;
 
 // Whether this word stands in for the wait until no old span can be read.
 constexpr bool ends_old_spans(Word word) { return word != Word::none && word != Word::hosts_right; }

@@ -1,4 +1,4 @@
-#include "protocol/quorum/watch.h"
+#include "protocol/recovery/watch.h"
 
 #include <fmt/core.h>
 
@@ -56,7 +56,6 @@ std::optional<std::string> Watch::objection(Word word) const {
   return std::nullopt;
 }
 
-namespace quorum {
 namespace {
 
 // Of the length that a host states, which is two of its rounds. A full search takes three, and a
@@ -154,5 +153,4 @@ Watch Watcher::watch(LocalTime now) const {
   return watch;
 }
 
-}  // namespace quorum
 }  // namespace sc

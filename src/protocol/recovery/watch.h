@@ -10,11 +10,11 @@
 
 #include "common/wire/address.h"
 #include "common/wire/later.h"
+#include "protocol/cluster/roster.h"
 #include "protocol/cluster/silence.h"
-#include "protocol/quorum/change_history.h"
-#include "protocol/quorum/other_clocks.h"
-#include "protocol/quorum/wall_estimate.h"
-#include "protocol/quorum/word.h"
+#include "protocol/recovery/other_clocks.h"
+#include "protocol/recovery/wall_estimate.h"
+#include "protocol/recovery/word.h"
 
 namespace sc {
 
@@ -87,12 +87,10 @@ struct Watch {
 
   void fields(auto& visit) { visit(listened, keeps_time, readers, fed, era, basis, epoch); }
   bool valid() const {
-    return readers.size() <= kEnoughHosts && std::max(era, epoch) <= quorum::kLargestCounter &&
+    return readers.size() <= kEnoughHosts && std::max(era, epoch) <= kLargestCounter &&
            WallEstimate::dated(basis.time_since_epoch());
   }
 };
-
-namespace quorum {
 
 // Keeps one server's watch, from the moment that frames stopped.
 class Watcher {
@@ -141,5 +139,4 @@ class Watcher {
   ClusterTime live_basis_;  // a frame stays news until a request that is no replay has shown it
 };
 
-}  // namespace quorum
 }  // namespace sc

@@ -8,7 +8,7 @@
 
 #include "common/wire/address.h"
 #include "protocol/cluster/last_era.h"
-#include "protocol/quorum/wall_estimate.h"
+#include "protocol/recovery/wall_estimate.h"
 
 namespace sc {
 

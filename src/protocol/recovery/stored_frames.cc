@@ -1,4 +1,4 @@
-#include "protocol/quorum/stored_frames.h"
+#include "protocol/recovery/stored_frames.h"
 
 #include <algorithm>
 #include <functional>

@@ -1,4 +1,4 @@
-#include "protocol/recovery/eras.h"
+#include "protocol/server/eras.h"
 
 #include <algorithm>
 
