@@ -883,6 +883,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A restart ends an open window early](windows/restart-ends-an-open-window-early.md)
 - [A restart hid a freeze that showed only in the site's scope](windows/restart-hides-site-scope-window.md)
 - [A restart left a doubtful window open for good](windows/restart-leaves-window-open.md)
+- [A silent site counted as proof of a freeze](windows/silent-site-counts-as-a-freeze.md)
 - [`order` proved a false order in a site whose time was far from the cluster's](windows/site-far-from-cluster-time.md)
 - [A small jump outlasts three seconds](windows/small-jump-outlasts-three-seconds.md)
 - [A suspend hides a jump forward](windows/suspend-lists-a-jump-forward-as-clear.md)

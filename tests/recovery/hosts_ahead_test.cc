@@ -68,15 +68,23 @@ TEST_F(AfterACoveredStep, OnlyALeadThatAnotherSiteDoesNotShowIsChallenged) {
   const auto poll = [](LocalTime sent, Duration slower) {
     return Link{.out = {sent, sent + 1h + slower}};
   };
-  hosts = HostsAhead({.uncovered = uncovered, .far_links = {{{kFar, poll(kNow.ticks - 1s, 0ns)}}}});
+  hosts = HostsAhead({.uncovered = uncovered, .far_links = {{kFar, poll(kNow.ticks - 1s, 0ns)}}});
   add_hosts(1, 8ms);
-  EXPECT_THAT(challenged(8ms, 2s), IsEmpty()) << "its silence bears nothing out";
+  EXPECT_THAT(challenged(8ms, 1s), IsEmpty()) << "it may yet answer";
+  EXPECT_THAT(challenged(8ms, 2s), ElementsAre(1)) << "its silence shows no freeze";
   hosts.add_exchange(kFar, poll(kNow.ticks, -1h), kEra.rates());
-  EXPECT_THAT(challenged(8ms, 2s), IsEmpty()) << "nor does a new counter";
+  EXPECT_THAT(challenged(8ms, 2s), ElementsAre(1)) << "nor does a new counter";
   hosts.add_exchange(kFar, poll(kNow.ticks, 8ms), kEra.rates());
   EXPECT_THAT(challenged(8ms, 2s), IsEmpty()) << "the server was frozen";
   hosts.add_exchange(kFar, poll(kNow.ticks, 0ms), kEra.rates());
   EXPECT_THAT(challenged(8ms, 2s), ElementsAre(1)) << "that poll was only late";
+}
+
+TEST_F(AfterACoveredStep, AServerWithNoLinksLeavesItToTheAnchorsWhileAnotherSiteAnswers) {
+  add_hosts(1, 8ms);
+  EXPECT_THAT(challenged(8ms, 2s), ElementsAre(1));
+  hosts.add_peer(Scope::cluster, kEra, {kNow.ticks, span_at(0ms, 30ms)}, /*near=*/false);
+  EXPECT_THAT(challenged(8ms, 2s), IsEmpty());
 }
 
 TEST_F(AfterACoveredStep, OneHostThatKeptStepChallengesTwoThatAreAheadWithAPeer) {

@@ -37,12 +37,12 @@ A like run, beside a site 2 ms away, fails that way at 7 seeds of 12, on 0.6.0 a
 - Having the host wait for two challengers. In a site of two, a jumped host sides with the one server that stepped, and only that server's challenge sets it right.
 
 **Cost.** A host that jumps just as its servers' wall clocks step stays wrong for as long as they hear no other site, unless another host contradicts it. So it does if it asks only servers that are no anchors, and have no far links.
-That is as in 0.6.0, and [its margin](../../margins-for-silences.md) covers its stamps.
+That was as in 0.6.0, and [has since been mended](silent-site-counts-as-a-freeze.md).
 
 **What stays.** With one site, a freeze of all its servers and a jump of its only one or two hosts give the same packets, so those hosts are challenged. The same holds if hosts were frozen with the servers (`challenge-widens-sound-hosts`).
 
 Tests: `frozen-site-is-cut-off-for-a-second`, `lone-far-server-freezes-beside-one-host`, `far-site-of-two-freezes-beside-one-host`, `liar-is-cut-off-with-two-hosts`, `wide-server-freezes-beside-far-hosts`, `frozen-server-challenges-alone` and `AfterACoveredStep.*`.
 
 **Reviewed by another model.** It drew 40 runs with a jump beside a dead far site, 40 with `--trust-hosts` after a challenge, and 40 reboots of all servers beside spares and jumped hosts. No sound host read wrongly within the assumptions.
-A site's only host does stay wrong while every other site is silent, as in 0.6.0: that is the open case `lone-host-jumps-while-the-far-site-is-silent`.
-Its servers see the same as if they had been frozen beside a sound host, and a challenge would then break that host's promised growth. So the rule stays.
+A site's only host does stay wrong while every other site is silent, as in 0.6.0: that is `lone-host-jumps-while-the-far-site-is-silent`.
+Its servers see the same as if they had been frozen beside a sound host, and a challenge would then break that host's promised growth. So the rule stayed, until [we put order first](silent-site-counts-as-a-freeze.md).

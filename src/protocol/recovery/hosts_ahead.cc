@@ -51,16 +51,16 @@ void HostsAhead::add_peer(Scope scope, const Era& era, const Estimate& time, boo
   const Ceiling& own = before_.uncovered[scope];
   if (own.id == 0 || own.era != era) return;
   peer_ahead_ |= own.is_below({.span = time.span}, time.as_of);
-  near_peer_heard_ |= near;
+  (near ? near_peer_heard_ : far_peer_heard_) = true;
 }
 
 // A far server's span may be too wide to show a freeze, but a poll then seems slower by its length.
 // One that seems quicker shows a break in the peer's counter, and bears out no more than that.
 void HostsAhead::add_exchange(ServerId peer, const Link& exchange, const Rates& rates) {
-  if (!before_.far_links || !before_.far_links->contains(peer)) return;
-  const Crossing& old = before_.far_links->at(peer).out;
+  if (!before_.far_links.contains(peer)) return;
+  const Crossing& old = before_.far_links.at(peer).out;
   const Duration change = std::chrono::abs(exchange.out.least_gap(old.sent, old.received, rates));
-  lost_by_link_ = std::min(lost_by_link_.value_or(change), change);
+  lost_by_link_ = std::min(lost_by_link_, change);
 }
 
 void HostsAhead::on_pause(Duration length, LocalTime now) {
@@ -68,7 +68,7 @@ void HostsAhead::on_pause(Duration length, LocalTime now) {
 }
 
 // How much time the counter may have lost, by other servers. Nothing if they can't bear it out.
-std::optional<Duration> HostsAhead::lost_by_peers(LocalTime now) const {
+std::optional<Duration> HostsAhead::lost_by_peers(const Era& era, LocalTime now) const {
   // Hosts that could win a vote in any scope show a freeze, as a peer does. Far ones may be too
   // wide to miss the server's whole span, so its middle is enough.
   const auto enough_ahead = [](const auto& hosts) {
@@ -79,7 +79,11 @@ std::optional<Duration> HostsAhead::lost_by_peers(LocalTime now) const {
   // Other servers may have heard more hosts, whose vote would end the search.
   if (now - kLongestRetry - kPoll < std::max(all_heard_, all_ahead_heard_)) return std::nullopt;
   if (!before_.alone_in_site && !near_peer_heard_) return std::nullopt;
-  return before_.far_links ? lost_by_link_ : 0ns;
+  // No span that covers a longer freeze can be read, so any more is the peer's reboot.
+  if (lost_by_link_ <= 2 * era.refuse) return lost_by_link_;
+  // Only anchors have links to compare, and they hear the other sites if this server does.
+  if (before_.far_links.empty() && far_peer_heard_) return std::nullopt;
+  return 0ns;
 }
 
 PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
@@ -96,7 +100,8 @@ PerScope<Challenge> HostsAhead::challenges(LocalTime now) const {
     const size_t ahead = challenge.hosts.size();
     Estimate& time = challenge.ceiling.time;
     time = {now, time.at(now, rates)};
-    if (const auto lost = lost_by_peers(now)) edges.push_back(time.span.latest + *lost);
+    if (const auto lost = lost_by_peers(challenge.ceiling.era, now))
+      edges.push_back(time.span.latest + *lost);
     const size_t of_all = ahead < kEnoughHosts ? 1 : ahead;
     const size_t needed = now >= all_heard_ ? of_all : 2 * ahead;
     if (ahead == 0 || edges.size() < needed) continue;

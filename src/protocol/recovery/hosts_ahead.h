@@ -8,7 +8,8 @@
 // told to give their spans up for the servers', which hold both.
 //
 // One server may be wrong, so it never does that by its own counter alone. Either a host has kept
-// step with that counter, or the servers that could show a freeze have answered, and show none.
+// step with that counter, or a peer of its site has answered and no server shows a freeze. A site
+// that is silent shows none.
 //
 // That only widens their reads, and they still vote with the old spans. So it is safe whichever
 // group is right, and whichever hosts the server has yet to hear.
@@ -26,8 +27,7 @@ class HostsAhead {
   struct Before {
     PerScope<Ceiling> uncovered;
     bool alone_in_site = true;
-    // To servers of other sites, if any of those gives time.
-    std::optional<std::map<ServerId, Link>> far_links;
+    std::map<ServerId, Link> far_links;  // to servers of other sites
   };
 
   HostsAhead() = default;
@@ -51,13 +51,14 @@ class HostsAhead {
     std::optional<Estimate> in_step;  // its span, if that overlaps the server's from before
   };
 
-  std::optional<Duration> lost_by_peers(LocalTime now) const;
+  std::optional<Duration> lost_by_peers(const Era& era, LocalTime now) const;
 
   Before before_;
   PerScope<std::map<OscillatorId, Host>> hosts_;
   bool peer_ahead_ = false;
   bool near_peer_heard_ = false;
-  std::optional<Duration> lost_by_link_;  // the least that an exchange with another site showed
+  bool far_peer_heard_ = false;
+  Duration lost_by_link_ = Duration::max();  // the least that an exchange with another site showed
   // Who asks first must not decide. From the first of these, a clear majority that kept step is
   // enough for a challenge. Any other waits for the second.
   LocalTime most_heard_ = kNever;
