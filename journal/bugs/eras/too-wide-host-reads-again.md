@@ -33,3 +33,25 @@ No rule was found. Each side has two runs that it can't tell apart.
 The steps only mislead the operator. To the servers this is `false-word-that-no-host-survived`, and the runbook already says that a host with a stopped agent has survived.
 
 Another model then tried to refute both rows, and could not. Its one new idea was to go on in the same era, with spans that cover both a step and a freeze. Those are an hour wide, so nobody reads.
+
+## A third attempt
+
+A third model looked for a rule that adds no assumption, and lets no read depend on a host's disk. It found none, and built nothing. Three runs show where any rule must lie.
+
+| run | what happens | what is promised |
+| --- | --- | --- |
+| 1 | The agent is killed. Nothing else happens, and a program starts. | It reads (promise 3). |
+| 2 | The host is switched off. All wall clocks step ahead, and the word is true. | An era begins at once. |
+| 3 | The agent is killed, all wall clocks step ahead, the word is given, they step back, and a program starts. | |
+
+In run 3 the program finds what it does in run 1, and the servers hear what they do in run 2. So a rule must give up one of those promises, or use the one event that only run 3 has: the operator's look at the host between the steps.
+
+| rule | gives up | why it was not built |
+| --- | --- | --- |
+| Without an agent, only a process that was running before it died may read. It holds a timer that counts the steps. | Run 1, for new processes only. That is less than the price above. | `spanclock now`, and every short program, would fail during each restart of an agent. |
+| Servers refuse the word while they remember a host that fell silent with a span, until the operator names it. | Run 2, by one command for each such host. | Servers that have restarted remember none, so the same steps with one restart stay wrong. |
+| A refusal is final: the first reader to see the step marks that in shared memory. | Nothing. | If anyone may write the mark, any local user can end all reads while the agent is down. If only the page's owner may, it is the third idea above. |
+
+We also looked again for a trace that the kernel keeps for a process that starts later. The vDSO's count of lines rises at a step, but also at each tick, and an idle kernel skips ticks. Timers end with their last descriptor.
+
+So the operator's look is the only evidence, and the manual uses it. The runbook of 0.6.0 already said that a host with a stopped agent has survived. By that, the word in run 3 is false, which the assumptions exclude.
