@@ -16,4 +16,13 @@ inline constexpr Duration kLease = 10s;
 // is not live may be of another time, and no edge of a leased span may enter a base span.
 inline bool is_live(const Span& leased, ClusterTime expiry) { return leased.latest <= expiry; }
 
+struct Leased {
+  Estimate estimate;
+  ClusterTime expiry;
+
+  bool live_at(LocalTime ticks, const Rates& rates) const {
+    return is_live(estimate.at(ticks, rates), expiry);
+  }
+};
+
 }  // namespace sc

@@ -148,10 +148,7 @@ class Launch {
     if (word == Word::none) return {};
     TRY(steering());
     for (const OwnScope& scope : own_scopes(view_)) {
-      if (scope.steered && !(scope.steering.tied && word == Word::hosts_gone)) continue;
-      if (word == Word::hosts_gone && !scope.steering.word_pending)
-        TRY(achieved(word_for(scope, word_for_era(), 0ns)));
-      return fail("the scope of {} has no time yet{}", scope.title(), waits_text(view_));
+      if (!scope.steered) return fail("the scope of {} has no time yet{}", scope.title(), waits_text(view_));
     }
     return {};
   }

@@ -92,9 +92,8 @@ void apply_numbers(const SettingsFlags& flags, Settings& settings) {
   settings.takeover_after = flags.takeover_after.value_or(settings.takeover_after);
   settings.host_poll = flags.host_poll.value_or(settings.host_poll);
   settings.anchors_per_site = flags.anchors_per_site.value_or(settings.anchors_per_site);
-  // Scripts for earlier releases ask for levels that the cluster has passed by itself.
-  if (flags.feature_level && !(settings.has_base_pins() && *flags.feature_level >= kDatedErasLevel))
-    settings.feature_level = *flags.feature_level;
+  if (flags.feature_level)
+    settings.feature_level = settings.level_when_asked_for(*flags.feature_level);
 }
 
 // Takes out of `list` what has the key of one in `taken_off` or `put_on`, and appends the latter.

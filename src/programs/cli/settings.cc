@@ -127,12 +127,6 @@ void run_settings_set(const SettingsOptions& options) {
     return roster.with(std::move(settings));
   };
   Roster wanted = edited(view.roster);
-  if (wanted.settings.has_own_eras() && !view.roster.settings.has_own_eras()) {
-    stop(ExitCode::failed,
-         "feature level {} is unfinished, and can't be left; once every server is upgraded, the "
-         "cluster rises to level {} by itself",
-         kOwnScopesLevel, kBasePinsLevel);
-  }
   check_withdrawals(options.flags.no_unmasked_sites, view.roster);
   or_reject(validate_change(view.roster, wanted));
   check_new_names(wanted, view.roster);

@@ -76,11 +76,13 @@ void change(Electorate& electorate, VoterList voters, Generation next) {
 void follow_roster(ScopeTable& table, const Roster& roster, Generation next) {
   const std::map<ScopeKey, Wanted> wanted = scopes_in(roster);
   const std::vector<ServerId> members = mapped(roster.members, &Member::id);
-  table.upgraded |= roster.settings.has_base_pins();
+  if (!std::exchange(table.upgraded, true)) {
+    for (ScopeEntry& entry : table.entries) entry.endless = true;
+  }
   const bool crowded = encoded_size(table) >= kCrowdedTable;
   for (const auto& [key, scope] : wanted) {
     if (scope.source != 0 && !crowded && table.find(key) == nullptr)
-      table.entries.push_back({.key = key, .name = scope.name, .absent_in = table.written.epoch});
+      table.entries.push_back({.key = key, .name = scope.name});
   }
   std::ranges::sort(table.entries, {}, &ScopeEntry::key);
   for (ScopeEntry& entry : table.entries) {
@@ -96,15 +98,12 @@ void follow_roster(ScopeTable& table, const Roster& roster, Generation next) {
     if (crowded) continue;
     const Wanted& scope = found->second;
     entry.free_at.reset();
-    // Only the last voters' ties can spare a scope that returns the wait for an era.
+    // A scope that returns goes on from what its last voters remember.
     const Electorate last = std::exchange(entry.last, {});
     const auto listed = [&](ServerId voter) { return has(members, voter); };
     if (last.joint() && std::ranges::all_of(last.all(), listed)) electorate = last;
     const ServerId outsider = outsider_for(scope, roster, electorate.voters.outsider);
-    change(electorate,
-           table.upgraded ? VoterList::weighted(scope.by_site, outsider)
-                          : VoterList::plain(scope.servers, outsider),
-           next);
+    change(electorate, VoterList::weighted(scope.by_site, outsider), next);
   }
   std::erase_if(table.former, [&](const Member& member) {
     return roster.find(member.id()) != nullptr || !table.has_voter(member.id());

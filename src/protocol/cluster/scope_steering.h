@@ -30,10 +30,10 @@ struct ScopeSteering {
   bool changing = false;           // the old voters have yet to hand over
   bool lacks_old_voters = false;   // and too few of them answer
   bool lacks_sure_voters = false;  // a majority answers, but too few of those count
-  bool tied = false;      // it came back by ties alone, so that a new era could be narrow at once
   Duration creditable{};  // as in ServerStatus
 
   void fields(auto& visit) {
+    auto tied = retired<bool>();
     visit(key, generation, steerer, era, sure, steered, ticket, silent, wait, word_pending, refusal,
           ticket_spent, changing, lacks_old_voters, lacks_sure_voters, tied, creditable, later());
   }

@@ -19,13 +19,6 @@ void ScopeFloor::raise(const ScopeFloor& other) {
   if (other.saved_horizon > saved_horizon) lead = other.lead;
   saved_horizon = std::max(saved_horizon, other.saved_horizon);
   hold = std::max(hold, other.hold);
-  framed_in = std::max(framed_in, other.framed_in);
-}
-
-Era BirthTie::first_era() const {
-  Era first = era;
-  if (freed_era > era.id) first.id = freed_era + 1;
-  return first;
 }
 
 const ScopeEntry* ScopeTable::find(ScopeKey key) const {
@@ -36,6 +29,10 @@ const ScopeEntry* ScopeTable::find(ScopeKey key) const {
 bool ScopeTable::has_voter(ServerId server) const {
   return std::ranges::any_of(
       entries, [&](const ScopeEntry& entry) { return has(entry.electorate.all(), server); });
+}
+
+bool ScopeTable::has_endless_spans() const {
+  return upgraded ? std::ranges::any_of(entries, &ScopeEntry::endless) : !entries.empty();
 }
 
 const Member* ScopeTable::find_former(ServerId server) const {

@@ -33,12 +33,6 @@ uint64_t all_votes(const VoterList& list) {
 
 }  // namespace
 
-VoterList VoterList::plain(std::vector<ServerId> servers, ServerId outsider) {
-  std::ranges::sort(servers);
-  const bool even = servers.size() % 2 == 0;
-  return {.servers = std::move(servers), .outsider = even ? outsider : 0};
-}
-
 VoterList VoterList::weighted(const std::vector<std::vector<ServerId>>& sites, ServerId outsider) {
   size_t share = 1;
   for (const auto& site : sites) share = std::min(std::lcm(share, site.size()), kFinestShare);
@@ -51,7 +45,7 @@ VoterList VoterList::weighted(const std::vector<std::vector<ServerId>>& sites, S
     unit = std::gcd(unit, each);
   }
   if (unit == 0) return {};
-  VoterList list;
+  VoterList list{.upgraded = true};
   for (const auto& [server, own] : votes) {
     list.servers.push_back(server);
     list.votes.push_back(static_cast<uint16_t>(own / unit));
@@ -85,7 +79,7 @@ bool VoterList::is_full_roll(const std::vector<ServerId>& voters) const {
 }
 
 VoterList VoterList::without(const std::vector<ServerId>& down) const {
-  VoterList left;
+  VoterList left{.upgraded = upgraded};
   for (size_t n = 0; n < servers.size(); ++n) {
     if (has(down, servers[n])) continue;
     left.servers.push_back(servers[n]);

@@ -24,6 +24,20 @@ std::optional<Span> span_under(const Permit& permit, const ScopeSpans& spans, Sc
   return serves ? std::optional{held->span} : std::nullopt;
 }
 
+std::optional<Span> cluster_time(const ScopeReports& reports, const Permit& permit,
+                                 const Roster& roster) {
+  const auto edge = [&](ClusterTime Span::* side, const auto& stronger) {
+    const auto of = [&](size_t n) -> std::optional<ClusterTime> {
+      const auto span = span_under(permit, reports.spans_of(n), kClusterKey);
+      return span ? std::optional{*span.*side} : std::nullopt;
+    };
+    return reports.borne_out<ClusterTime>(of, stronger, roster);
+  };
+  const auto earliest = edge(&Span::earliest, std::greater{});
+  if (!earliest) return std::nullopt;
+  return Span{*earliest, *edge(&Span::latest, std::less{})};
+}
+
 // A span holds a valid time, and no pin's near edge passes that. So it is the far edges that count.
 std::optional<TetherTie> tie_to(ScopeKey wider, ScopeKey key, const ScopeReports& reports,
                                 const Permit& permit, const Roster& roster) {
@@ -61,14 +75,7 @@ void BasePins::follow(const ScopeReports& reports, const Permit& permit, const R
   if (watch_) watch_->since.add(reach);
   if (watch_ && permit.mark > watch_->after) all_pins_ = std::exchange(watch_, std::nullopt)->since;
   if (watch_ || probed_with_ != ticket_) return;
-  std::vector<Testimony<ClusterTime>> edges;
-  for (size_t n = 0; n < reports.replies().size(); ++n) {
-    const Report& report = reports.replies()[n].report;
-    if (const auto cluster = span_under(permit, reports.spans_of(n), kClusterKey))
-      edges.push_back({report.site, report.anchor, cluster->latest});
-  }
-  if (const auto after = strongest_borne_out(std::move(edges), std::less{}, roster))
-    watch_ = {*after, reach};
+  if (const auto cluster = cluster_time(reports, permit, roster)) watch_ = {cluster->latest, reach};
 }
 
 std::vector<ProbeReply> BasePins::permitted(const ScopeReports& reports, const Permit& permit,

@@ -17,6 +17,10 @@ std::optional<Permit> newest_permit(const std::vector<ProbeReply>& replies);
 // An anchor's span of that scope, if it is of the permit's era and can be read.
 std::optional<Span> span_under(const Permit& permit, const ScopeSpans& spans, ScopeKey key);
 
+// Edges of the cluster's time that enough anchors of one site bear out.
+std::optional<Span> cluster_time(const ScopeReports& reports, const Permit& permit,
+                                 const Roster& roster);
+
 // Between the scope's spans and a wider scope's, as far as enough anchors of one site bear it out.
 std::optional<TetherTie> tie_to(ScopeKey wider, ScopeKey key, const ScopeReports& reports,
                                 const Permit& permit, const Roster& roster);

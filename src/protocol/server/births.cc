@@ -90,11 +90,12 @@ std::vector<ProbeReply> with_detours(std::vector<ProbeReply> replies, const Rost
 
 // Regions come before sites, so that a site can begin with a tether to its region.
 std::set<ScopeKey> unborn_scopes(const Roster& roster, const Frame& frame) {
+  const auto is_new = [](const Permit& permit) { return permit.unborn && !permit.past; };
   std::set<ScopeKey> unborn;
   for (const Row& row : frame.timelines.front().rows) {
     for (const Scope scope : {Scope::region, Scope::site}) {
       const ScopeKey key{scope, roster.settings.scopes_of(row.site)[scope]};
-      if (key.id != 0 && frame.is_fresh(row) && permit_in(frame, key).unborn) unborn.insert(key);
+      if (key.id != 0 && frame.is_fresh(row) && is_new(permit_in(frame, key))) unborn.insert(key);
     }
   }
   return unborn;

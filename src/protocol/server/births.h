@@ -17,7 +17,7 @@ namespace sc {
 using FirstFrame = std::function<std::optional<Frame>(
     const std::shared_ptr<const Roster>&, const Permit&, const std::vector<ProbeReply>&)>;
 
-// By the cluster's steerer, for each unborn scope that this round allows. `frame` was made of these
+// By the cluster's steerer, for each new scope that this round allows. `frame` was made of these
 // replies, and has its permits.
 void give_births(const std::vector<ProbeReply>& replies, const Roster& roster, Frame& frame,
                  const FirstFrame& make);

@@ -57,7 +57,7 @@ class ClusterSteerer final : private Mandate {
                                            const std::vector<ProbeReply>& replies);
   bool lacks_a_running_site(const std::vector<ProbeReply>& replies) const;
   bool awaits_sites(const Frame& first, const std::vector<ProbeReply>& replies);
-  void add_permits(const History& history, const std::vector<ProbeReply>& replies, Frame& frame,
+  void add_permits(const History& history, const std::vector<ProbeReply>& replies, std::optional<Past> past, Frame& frame,
                    Mail& out);
 
   Quorum* quorum_;

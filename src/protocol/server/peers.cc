@@ -74,6 +74,7 @@ void Peers::prune(const HasRow& has_row, LocalTime now) {
 void Peers::forget_times(Scope scope) {
   for (Peer& peer : peers_) {
     peer.times[scope].reset();
+    peer.leases[scope].reset();
     peer.crosses = false;
   }
 }
@@ -88,9 +89,25 @@ std::optional<Estimate> Peers::time_from(SiteId site, Scope scope, size_t needed
   return borne_out(sources, needed, now, rates);
 }
 
+std::optional<Leased> Peers::lease_from(SiteId site, Scope scope, size_t needed, LocalTime now,
+                                        const Rates& rates) const {
+  std::vector<Estimate> sources;
+  ClusterTime expiry;
+  for (const Peer& peer : peers_) {
+    const auto& leased = peer.leases[scope];
+    if (peer.site != site || !leased || !is_current(peer, now) || !leased->live_at(now, rates))
+      continue;
+    sources.push_back(leased->estimate);
+    expiry = std::max(expiry, leased->expiry);
+  }
+  const auto agreed = borne_out(sources, needed, now, rates);
+  return agreed ? std::optional{Leased{*agreed, expiry}} : std::nullopt;
+}
+
 size_t Peers::sources(SiteId site, Scope scope, LocalTime since) const {
   return std::ranges::count_if(peers_, [&](const Peer& peer) {
-    return peer.site == site && !peer.replaced && peer.heard >= since && peer.times[scope];
+    return peer.site == site && !peer.replaced && peer.heard >= since &&
+ (peer.times[scope] || peer.leases[scope]);
   });
 }
 
@@ -115,19 +132,23 @@ bool Peers::outvote(SiteId home, const Topology& topology, LocalTime now) const 
 }
 
 // A peer whose span is wide enough to meet both sides of a dispute takes neither.
-bool Peers::stands_alone(SiteId home, std::span<const Scope> scopes, LocalTime now,
-                         const Rates& rates) const {
+bool Peers::stands_alone(SiteId home, LocalTime now, const Rates& rates) const {
+  const auto best = [&](const Peer& peer, Scope scope) {
+    const auto& leased = peer.leases[scope];
+    return leased && leased->live_at(now, rates) ? leased->estimate : peer.times[scope];
+  };
   const auto counts = [&](const Peer& peer) {
     return peer.site == home && is_current(peer, now) &&
-           std::ranges::any_of(scopes, [&](Scope scope) { return peer.times[scope].has_value(); });
+           std::ranges::any_of(kScopes, [&](Scope scope) { return best(peer, scope).has_value(); });
   };
   return std::ranges::any_of(peers_, [&](const Peer& rival) {
     const auto takes_our_side = [&](const Peer& peer) {
       const auto apart = [&](Scope scope) {
-        return peer.times[scope] && rival.times[scope] &&
-               narrowed(*peer.times[scope], *rival.times[scope], rates).span.crossed();
+        const auto one = best(peer, scope);
+        const auto other = best(rival, scope);
+        return one && other && narrowed(*one, *other, rates).span.crossed();
       };
-      return counts(peer) && !peer.crosses && std::ranges::any_of(scopes, apart);
+      return counts(peer) && !peer.crosses && std::ranges::any_of(kScopes, apart);
     };
     return counts(rival) && rival.crosses && std::ranges::none_of(peers_, takes_our_side);
   });

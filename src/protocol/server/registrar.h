@@ -1,11 +1,10 @@
 #pragma once
 
-// The cluster's steerer keeps the register's table of scopes: rules 6, 9 and 10 of spec/scopes.md.
+// The cluster's steerer keeps the register's table of scopes: rules 6 and 8 of spec/scopes.md.
 // The table follows the roster in entries of its own, so the roster never waits for a scope.
 
 #include <map>
 #include <optional>
-#include <utility>
 
 #include "protocol/quorum/quorum.h"
 #include "protocol/steering/frame.h"
@@ -18,9 +17,6 @@ struct ScopeFacts {
   const Frame* frame = nullptr;  // the cluster's, just committed. Null while it has no time
   Epoch resumed_in = 0;          // when the register last came from disks, which may have been old
   std::map<ScopeKey, ScopeReport> reports;
-  // No span can be read any more of a scope that those disks may have missed.
-  bool missed_scopes_ended = false;
-  bool all_upgraded = false;  // as in Quorum
 };
 
 // Nothing, if the table can stay as it is.
@@ -37,8 +33,6 @@ class Registrar {
   std::map<ScopeKey, ScopeReport> reports_;
   uint64_t roster_version_ = 0;  // at the last look
   LocalTime next_look_;
-  // One wait after the first frame seen since the register came from disks in that epoch.
-  std::optional<std::pair<Epoch, ClusterTime>> missed_until_;
 };
 
 }  // namespace sc

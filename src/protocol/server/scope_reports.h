@@ -7,35 +7,57 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/cluster/witnesses.h"
 #include "protocol/steering/messages.h"
 
 namespace sc {
+
+// An anchor's base span in one scope, and the timescale that it is of.
+struct ScopeSpan {
+  ScopeId id = 0;
+  Era era;
+  Span span;
+  ClusterTime basis;
+
+  bool readable() const { return span.half_width() <= era.refuse; }
+};
+
+// Of one instant.
+using ScopeSpans = PerScope<std::optional<ScopeSpan>>;
 
 class ScopeReports {
  public:
   ScopeReports(ScopeKey key, std::vector<ProbeReply> replies, const Settings& settings);
 
+  // These have base spans only.
   const std::vector<ProbeReply>& replies() const { return replies_; }
   const ScopeSpans& spans_of(size_t reply) const { return spans_[reply]; }
-  // The newest of which an anchor has a span, in this scope or a wider one. Id 0: none.
-  Era era(Scope scope) const;
-  // The highest lower edge of the cluster's time that enough servers of one site can read.
-  std::optional<ClusterTime> cluster_time(const Roster& roster) const;
+  // The newest in which an anchor has a span of this scope. Id 0: none.
+  Era era() const;
+  // The replies with their leased spans too: those that are live, and those that have lapsed but
+  // expired after `unbroken_since`, if that is known.
+  std::vector<ProbeReply> with_leases(std::optional<ClusterTime> unbroken_since) const;
 
-  // Has the scope lean toward the narrowest of the wider scopes, from `from` up, that is steered
-  // and near. `leads` keeps that one's lead over each anchor's wall clock, for when there is none.
-  void aim(Scope from, std::map<ServerId, Duration>& leads);
+  // The strongest bound that enough anchors of one site give. `bound_of` takes a reply's index.
+  template <class Bound>
+  std::optional<Bound> borne_out(const auto& bound_of, const auto& stronger,
+                                 const Roster& roster) const {
+    std::vector<Testimony<Bound>> all;
+    for (size_t n = 0; n < replies_.size(); ++n) {
+      if (const std::optional<Bound> bound = bound_of(n))
+        all.push_back({replies_[n].report.site, replies_[n].report.anchor, *bound});
+    }
+    return strongest_borne_out(std::move(all), stronger, roster);
+  }
 
-  // The replies, with the spans that enough ties of one site give in place of the anchors' own.
-  std::vector<ProbeReply> by_ties(const std::map<ServerId, Tie>& ties, const Era& era,
-                                  const Roster& roster) const;
-  std::vector<ProbeReply> by_birth(const BirthTie& birth) const;
-  // Whether the birth's tie stays true beside a first frame that was made of these reports.
-  bool keeps_to(const BirthTie& birth, const Frame& first, const Roster& roster) const;
+  // Has the scope lean toward the narrowest wider scope that is steered and near. `leads` keeps
+  // that one's lead over each anchor's wall clock, for when there is none.
+  void aim(std::map<ServerId, Duration>& leads);
+  // Takes the spans that can be read in an era of the scope's own for spans of the cluster's. False
+  // if the two differ in more than their numbers, or not at all.
+  bool renumber(const Era& own, const Era& cluster);
 
  private:
-  std::vector<ProbeReply> with_estimates(const Era& era, const auto& estimate_at) const;
-
   ScopeKey key_;
   std::vector<ProbeReply> replies_;
   std::vector<ScopeSpans> spans_;  // for each of those

@@ -37,12 +37,10 @@ Scopes::Scopes(ServerId self, ByteView found, uint64_t seed)
 // A term carries its voters' wall clocks forward on a timeline that counts a pause short, and their
 // answers may have waited through all of it. So a new term asks them again.
 void Scopes::advance(LocalTime now, Duration wall, const Absence& absence) {
-  for (auto& [key, seat] : seats_) seat.stored.run_on(now - now_);
   now_ = now;
   wall_ = ClusterTime{std::clamp(wall, 0ns, kLargestDuration / 3 * 2)};
   if (!absence.maybe_paused()) return;
   for (auto& [key, seat] : seats_) {
-    seat.holder.vouches_for_hosts = false;
     if (!seat.steerer) continue;
     seat.interrupted = absence.paused();
     if (seat.interrupted) {
@@ -98,7 +96,6 @@ void Scopes::on_message(ServerId from, const Join& join, Mail& out) {
   if (auto joined = seat.voter.on_join(join)) {
     if (from != self_) seat.unused_since.try_emplace(from, now_);
     joined->wall = wall_;
-    joined->runs_since = wall_ - now_.time_since_epoch();
     out.letters.push_back({from, *joined});
   } else {
     seat.awaits_disk = join;
@@ -109,20 +106,9 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   Seat& seat = seat_of(claim.key);
   seat.unused_since.erase(from);
   if (claim.bid.backed) seat.unused_since.clear();
-  seat.voter.set_wall(wall_);
   auto claimed = seat.voter.on_claim(claim, now_);
   if (!claimed) return false;
   claimed->wall = wall_;
-  const bool frameless = !claim.news || claim.counts != PerCount<uint64_t>{};
-  if (frameless) {
-    ScopeWatch watch{seat.watcher ? seat.watcher->watch(now_) : Watch{}};
-    watch.seen.keeps_time = seat.keeps_time;
-    watch.interrupted =
-        roster_ && now_ - hosts_return_in(roster_->settings.host_poll) < deaf_until_;
-    watch.stored = seat.stored;
-    claimed->watch = encode(watch);
-  }
-  if (seat.oldest && seat.oldest->basis <= claim.tied_at) claimed->survivor = seat.oldest->from;
   out.letters.push_back({from, *claimed});
   if (claimed->result == Claimed::Result::void_token) return false;
   // One that has lost its majority may be deaf, so its claims no longer keep others from trying.
@@ -133,47 +119,18 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
                  .bid = claim.bid,
                  .heard = was_backed && !claim.bid.backed ? seat.holder.heard : now_,
                  .standby = claim.standby,
-                 .vouches_for_hosts = claim.hosts_vouched,
                  .patience = claim.patience,
                  .successor = claim.successor,
                  .succeeds = claim.bid.backed ? 0 : seat.holder.succeeds,
                  .was_backed = was_backed};
   seat.awaits_disk.reset();
   if (claimed->result == Claimed::Result::saving) seat.awaits_disk = claim;
-  seat.tied_at = claim.tied_at;
   if (claim.news) {
-    if (!claim.tied_at) seat.oldest.reset();
     seat.anchors = claim.news->anchors;
-    if (std::exchange(seat.horizon, claim.news->horizon) != claim.news->horizon) {
+    if (std::exchange(seat.horizon, claim.news->horizon) != claim.news->horizon)
       seat.framed_at = now_;
-      seat.watcher.reset();
-      seat.stored = {};
-    }
   }
   return true;
-}
-
-void Scopes::hear_host(ScopeKey key, const HostClaim& claim) {
-  const auto seat = seats_.find(key);
-  if (seat == seats_.end() || !roster_) return;
-  auto& watcher = seat->second.watcher;
-  if (!watcher) watcher.emplace(now_, roster_->settings.host_poll, /*new_cluster=*/false);
-  watcher->hear(claim, now_);
-  auto& oldest = seat->second.oldest;
-  if (plausible(claim.span) && claim.span.half_width() <= claim.era.refuse &&
-      (!oldest || claim.basis < oldest->basis))
-    oldest = claim;
-}
-
-// A host that has rebooted holds no span that would name its scopes, so its site does.
-void Scopes::hear_stored_frames(const Handback& handback) {
-  for (const Scope scope : {Scope::region, Scope::site}) {
-    if (!roster_ || handback.stored[scope] == StoredTime{}) continue;
-    const auto seat = seats_.find({scope, roster_->settings.scopes_of(handback.site)[scope]});
-    if (seat == seats_.end()) continue;
-    seat->second.stored.hear(HostName::of(handback.from, handback.clock), handback.stored[scope],
-                             handback.from);
-  }
 }
 
 // To the rules, this is a restart on a disk that has lost its generation.
@@ -275,15 +232,12 @@ LocalTime Scopes::next_timer() const {
   return due;
 }
 
-std::optional<Scopes::Records> Scopes::take_records(const std::function<ScopeSpans()>& spans) {
+std::optional<Scopes::Records> Scopes::take_records() {
   if (seats_.empty()) return std::nullopt;
   const bool due = now_ >= next_records_;
   if (due) next_records_ = now_ + kRecordsPeriod;
   bool urgent = false;
-  for (auto& [key, seat] : seats_) {
-    if (due) seat.voter.tie(spans());
-    urgent = seat.voter.take_urgency() || urgent;
-  }
+  for (auto& [key, seat] : seats_) urgent = seat.voter.take_urgency() || urgent;
   if (!due && !urgent) return std::nullopt;
   std::vector<VoterRecord> records;
   records.reserve(seats_.size());
@@ -302,17 +256,6 @@ void Scopes::on_saved(ByteView records, Mail& out) {
   }
 }
 
-bool Scopes::hosts_vouched(ScopeKey key) const {
-  const auto seat = seats_.find(key);
-  return seat != seats_.end() && seat->second.holder.vouches_for_hosts &&
-         silence(seat->second.holder) < roster_->settings.takeover_after;
-}
-
-std::optional<ClusterTime> Scopes::tied_at(ScopeKey key) const {
-  const auto seat = seats_.find(key);
-  return seat != seats_.end() ? seat->second.tied_at : std::nullopt;
-}
-
 bool Scopes::sure(ScopeKey key) const {
   const auto seat = seats_.find(key);
   return seat != seats_.end() && seat->second.voter.sure();
@@ -322,13 +265,6 @@ bool Scopes::steered(const Seat& seat) const {
   if (!seat.framed_at || !roster_) return false;
   const Settings& settings = roster_->settings;
   return now_ - *seat.framed_at < 2 * (settings.frame_period + standby_period(settings));
-}
-
-bool Scopes::all_steered() const {
-  return std::ranges::all_of(seats_, [&](const auto& entry) {
-    const Seat& seat = entry.second;
-    return steered(seat) || !has(seat.voter.record().electorate.voters.servers, self_);
-  });
 }
 
 std::vector<ScopeSteering> Scopes::status() const {

@@ -3,7 +3,6 @@
 // A server's part in steering sites and regions, from kOwnScopesLevel on: its vote in each, and its
 // tries at steering them. Times here are on the quorum's timeline, and only choose who tries.
 
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -34,18 +33,9 @@ class Scopes {
   void on_answer(ServerId from, ScopeKey key, const auto& answer) {
     if (ScopeSteerer* steerer = steerer_of(key)) steerer->on_answer(from, answer, now_);
   }
-  bool on_word(const ScopeWord& word) {
-    ScopeSteerer* steerer = steerer_of(word.key);
-    return steerer != nullptr && steerer->on_word(word);
+  void on_word(const ScopeWord& word) {
+    if (ScopeSteerer* steerer = steerer_of(word.key)) steerer->on_word(word);
   }
-  // Whether frames come in each scope that this server is in.
-  bool all_steered() const;
-  // What a host holds in that scope, and whether this server has a readable span there.
-  void hear_host(ScopeKey key, const HostClaim& claim);
-  void hear_stored_frames(const Handback& handback);
-  // Hosts' requests have gone unread until now.
-  void listen_again(LocalTime now) { deaf_until_ = now; }
-  void set_keeps_time(ScopeKey key, bool keeps) { seat_of(key).keeps_time = keeps; }
   // The register that the generations came from was a stray's.
   void leave_history();
   // After each event. Returns what the cluster's steerer should hear.
@@ -56,13 +46,11 @@ class Scopes {
     Bytes bytes;
     bool urgent = false;  // else they can wait for the server's next save
   };
-  // For the disk, when they are due. `spans` gives the server's present ones.
-  std::optional<Records> take_records(const std::function<ScopeSpans()>& spans);
+  // For the disk, when they are due.
+  std::optional<Records> take_records();
   void on_saved(ByteView records, Mail& out);
 
-  std::optional<ClusterTime> tied_at(ScopeKey key) const;
   bool sure(ScopeKey key) const;
-  bool hosts_vouched(ScopeKey key) const;
   std::vector<ScopeSteering> status() const;
 
  private:
@@ -72,7 +60,6 @@ class Scopes {
     Bid bid;
     LocalTime heard;
     bool standby = false;
-    bool vouches_for_hosts = false;
     std::optional<Duration> patience;  // as in its last claim
     ServerId successor = 0;            // likewise
     ServerId succeeds = 0;             // as in its join
@@ -91,11 +78,6 @@ class Scopes {
     std::unique_ptr<ScopeSteerer> steerer;
     ServerId succeeds = 0;     // the steerer that asked for that term
     bool interrupted = false;  // a pause has just ended this server's term
-    std::optional<Watcher> watcher;
-    StoredFrames stored;  // as hosts have told them in this outage
-    bool keeps_time = false;
-    std::optional<ClusterTime> tied_at;  // as in the holder's last claim
-    std::optional<HostClaim> oldest;     // the readable one with the lowest basis, in this outage
     LocalTime rests_until;
     LocalTime next_try = kNever;
   };
@@ -115,7 +97,6 @@ class Scopes {
   std::shared_ptr<const Roster> roster_;
   Topology topology_;
   LocalTime now_;
-  LocalTime deaf_until_ = LocalTime::min();
   ClusterTime wall_;
   // When the table was written, and the view's `latest` and `steers`.
   std::optional<std::tuple<Generation, bool, bool>> followed_;

@@ -13,7 +13,9 @@ namespace {
 constexpr Duration kRequestPeriod = 100ms;
 // A site that has lost its history would resume far wider without its region. One that lost power
 // along with it is back by then.
-constexpr Duration kWaitForRegion = 5s;
+constexpr Duration kWaitForRegion = kLease + 2500ms;
+// A resume waits half a millisecond longer for each second since the last such report.
+constexpr Duration kNearPeriod = 1min;
 // A lower grant puts off the next tie, so a need that comes and goes keeps its grant.
 constexpr Duration kLowerAfter = 2s;
 
@@ -28,7 +30,8 @@ bool have_span(ScopeKey key, const ScopeReports& reports, const Permit& permit,
   return anchors.enough();
 }
 
-// The most that any site's hosts need. A pin that `allowed` has widened would like to be a point.
+// The most that any site's hosts need. That passes `allowed` only as far as it would at the wider
+// time's center, since a scope that has strayed in a cut is to come back.
 std::optional<Duration> need_against(ScopeKey wider, Duration allowed, const Frame& frame,
                                      const ScopeReports& reports, const Permit& permit) {
   std::map<SiteId, std::vector<Duration>> sites;
@@ -37,8 +40,8 @@ std::optional<Duration> need_against(ScopeKey wider, Duration allowed, const Fra
     const auto span = span_under(permit, reports.spans_of(n), wider);
     if (row == nullptr || !frame.is_fresh(*row) || !span) continue;
     const Duration need = need_of(row->pin, *span, permit);
-    const Span point{row->pin.center(), row->pin.center()};
-    sites[row->site].push_back(need >= allowed ? need_of(point, *span, permit) : need);
+    const Duration centered = need_of({span->center(), span->center()}, *span, permit);
+    sites[row->site].push_back(std::min(need, std::max(allowed, centered)));
   }
   std::optional<Duration> most;
   for (auto& [site, needs] : sites) most = std::max(most.value_or(0ns), second_best(needs));
@@ -50,7 +53,7 @@ std::optional<Duration> need_against(ScopeKey wider, Duration allowed, const Fra
 ScopeKey Tethering::choose_wider(ScopeKey key, const ScopeReports& reports, const Permit& permit,
                                  const Roster& roster, LocalTime now) {
   const ScopeKey region{Scope::region, roster.settings.scopes_of(key.id)[Scope::region]};
-  if (key.scope != Scope::site || region.id == 0) return kClusterKey;
+  if (key.scope != Scope::site || region.id == 0 || region_strays_) return kClusterKey;
   // Anchors that have no time at all show nothing of the region.
   if (have_span(region, reports, permit, roster) ||
       !have_span(kClusterKey, reports, permit, roster)) {
@@ -76,13 +79,13 @@ std::optional<TetherRequest> Tethering::review(ScopeKey key, const ScopeReports&
   bool due = !keeps && (frame || permit.tether);
   if (frame) {
     const Duration of_cluster =
-        need_against(kClusterKey, permit.offset, *frame, reports, permit).value_or(0ns);
+        need_against(kClusterKey, 0ns, *frame, reports, permit).value_or(0ns);
     if (4 * of_cluster > 3 * permit.offset) request.offset = offset_for(permit.era, of_cluster);
     due |= request.offset > permit.offset;
 
     const Duration grant = keeps ? permit.tether->grant : permit.offset;
     const Duration wanted =
-        grant_for(need_against(request.wider, grant, *frame, reports, permit).value_or(grant));
+        grant_for(need_against(request.wider, permit.offset, *frame, reports, permit).value_or(grant));
     const bool too_loose = wanted + kGrantMargin < grant;
     too_loose_since_ = too_loose ? std::optional{too_loose_since_.value_or(now)} : std::nullopt;
     const bool changes = !keeps || wanted > grant + kGrantMargin / 2 ||
@@ -95,6 +98,10 @@ std::optional<TetherRequest> Tethering::review(ScopeKey key, const ScopeReports&
     due |= request.tie && request.tie->after > permit.tether->ties_from &&
            std::max(request.tie->distance, request.grant) + kGrantMargin / 2 <
                permit.tether->bound.value_or(Duration::max());
+  }
+  if (const auto tie = frame ? tie_to(kClusterKey, key, reports, permit, roster) : std::nullopt) {
+    request.near_at = tie->after;
+    due |= !permit.near_at || tie->after > *permit.near_at + kNearPeriod;
   }
   if (!due || now < next_request_) return std::nullopt;
   next_request_ = now + kRequestPeriod;

@@ -17,7 +17,11 @@ class Tethering {
                                       const Permit& permit, const std::optional<Frame>& frame,
                                       const Roster& roster, LocalTime now);
 
+  // Its time may come from feature level 4, and so need not outlast a resume.
+  void set_region_strays(bool strays) { region_strays_ = strays; }
+
  private:
+  bool region_strays_ = true;
   ScopeKey choose_wider(ScopeKey key, const ScopeReports& reports, const Permit& permit,
                         const Roster& roster, LocalTime now);
 

@@ -7,6 +7,7 @@
 
 #include "protocol/recovery/handbacks.h"
 #include "protocol/recovery/hosts_ahead.h"
+#include "protocol/recovery/lease_vote.h"
 #include "protocol/server/time_state.h"
 
 namespace sc {
@@ -25,6 +26,7 @@ class TimeSearch {
 
   void add(const Handback& handback, const TimeState& state, const Instant& now) {
     handbacks_.add(handback, now, began_, state.own_scopes);
+    lease_vote_.add(handback, now, began_);
     ahead_.add(handback, now, began_);
   }
   // The first is for the next oscillator's second, if this one ends by covering a step.
@@ -43,6 +45,7 @@ class TimeSearch {
   PerScope<Challenge> challenges(LocalTime now) const;
   void on_pause(Duration length, LocalTime now) {
     handbacks_.on_pause(length, now);
+    lease_vote_.on_pause(length, now);
     ahead_.on_pause(length, now);
   }
   // Once a round. `awaits_pin`: it is an anchor, and has yet to be pinned. False if the hosts show
@@ -52,6 +55,7 @@ class TimeSearch {
   const std::vector<HostGroup>& sampled() const { return handbacks_.sampled(); }
 
  private:
+  void take_leases(const Handbacks::Known& known, TimeState& state, LocalTime now);
   void take(const Handbacks::Agreed& agreed, TimeState& state, LocalTime now);
 
   LocalTime began_;
@@ -60,6 +64,7 @@ class TimeSearch {
   bool answered_ = false;  // a vote of the hosts has given a span
   std::optional<LocalTime> voted_;
   Handbacks handbacks_;
+  LeaseVote lease_vote_;
   HostsAhead ahead_;
   PerScope<std::optional<Challenge>> contests_;  // that votes have left
 };

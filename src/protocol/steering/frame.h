@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/time/lease.h"
 #include "common/time/link.h"
 #include "common/time/span.h"
 #include "common/wire/codec.h"
@@ -149,12 +150,23 @@ struct Birth {
   bool valid() const { return plausible(horizon) && hold >= 0ns && hold <= kLongestHold; }
 };
 
+// What is known of the leases that a scope may have given in earlier eras.
+enum class Past : uint8_t {
+  leased,
+  ended,  // an operator has vouched that none can be read
+  dated,  // and that the wall clocks are right
+};
+
 struct ListedScope {
   ScopeKey key;
   std::optional<Tether> tether;
   std::optional<Birth> birth;  // for a while after it
+  std::optional<Past> past;    // until its birth, if it is older than the era
+  // At or after this time of the cluster, the scope's lay within `scopes_spread` of that.
+  std::optional<ClusterTime> near_at;
 
-  void fields(auto& visit) { visit(key, tether, birth, later()); }
+  void fields(auto& visit) { visit(key, tether, birth, later(past, near_at)); }
+  bool valid() const { return past <= Past::dated && plausible(near_at.value_or(ClusterTime{})); }
 };
 
 // What a frame of the cluster allows the steerers of sites and regions. See permits.h.
@@ -256,6 +268,15 @@ struct Pin {
     return scope <= Scope::site && plausible(at.ticks) && plausible(span) && plausible(horizon) &&
            !span.crossed() && hold >= 0ns && hold <= kLongestHold;
   }
+};
+
+// One that is true only for as long as it is live.
+struct LeasedPin {
+  Pin pin;
+  ClusterTime expiry;
+
+  void fields(auto& visit) { visit(pin, expiry); }
+  bool valid() const { return plausible(expiry); }
 };
 
 }  // namespace sc

@@ -34,15 +34,6 @@ Duration longest_hold(const Frame& frame) {
   return std::min(frame.hold, frame.era.refuse / 8 * 1'000'000 / parting_ppm);
 }
 
-// The highest lower edge that enough of one site's pins bear out.
-ClusterTime mark_of(const Frame& frame, const Roster& roster) {
-  std::vector<Testimony<ClusterTime>> edges;
-  for (const Row& row : frame.timelines.front().rows) {
-    if (frame.is_fresh(row)) edges.push_back({row.site, row.anchor, row.pin.earliest});
-  }
-  return strongest_borne_out(std::move(edges), std::greater{}, roster).value_or(ClusterTime{});
-}
-
 // Lost frames may have raised the offset, and granted any tether. The offset itself stays, or else
 // a second gap from other disks would allow for less than this history has permitted.
 void allow_for_gap(const Frame& last, Frame& next) {
@@ -54,6 +45,7 @@ void allow_for_gap(const Frame& last, Frame& next) {
   permits.rises_from = std::max(permits.rises_from, next.gap->end);
   for (ListedScope& scope : permits.scopes) {
     scope.birth.reset();
+    scope.past.reset();
     if (!scope.tether) continue;
     scope.tether->bound.reset();
     scope.tether->ties_from = permits.rises_from + permit_length(next.era);
@@ -62,6 +54,7 @@ void allow_for_gap(const Frame& last, Frame& next) {
 
 // `lapsed` is past the expiry of every earlier permit.
 void take_request(const TetherRequest& request, ClusterTime lapsed, ListedScope& scope) {
+  scope.near_at = std::max(scope.near_at, request.near_at);
   if (!scope.tether || scope.tether->wider != request.wider) {
     scope.tether = {.wider = request.wider, .grant = request.grant, .ties_from = lapsed};
     return;
@@ -75,12 +68,19 @@ void take_request(const TetherRequest& request, ClusterTime lapsed, ListedScope&
   if (tether.bound) tether.bound = std::max(*tether.bound, tether.grant);
 }
 
-void follow_roster(const Roster& roster, Frame& next) {
+std::set<ScopeKey> scopes_in(const Roster& roster) {
   std::set<ScopeKey> present;
   for (const Member& member : roster.members) {
     const PerScope<ScopeId> ids = roster.settings.scopes_of(member.site_id());
-    for (const Scope scope : kScopes) present.insert({scope, ids[scope]});
+    for (const Scope scope : {Scope::region, Scope::site}) {
+      if (ids[scope] != 0) present.insert({scope, ids[scope]});
+    }
   }
+  return present;
+}
+
+void follow_roster(const Roster& roster, Frame& next) {
+  const std::set<ScopeKey> present = scopes_in(roster);
   std::vector<ListedScope>& listed = next.permits->scopes;
   const bool full = listed.size() > kMostListedScopes;
   const auto gone = [&](const ListedScope& scope) { return full && !present.contains(scope.key); };
@@ -89,7 +89,10 @@ void follow_roster(const Roster& roster, Frame& next) {
   const bool keeps_tethers = listed.size() <= 2 * kMostSites;
   for (ListedScope& scope : listed) {
     if (!present.contains(scope.key))
-      scope = {.key = scope.key, .tether = keeps_tethers ? scope.tether : std::nullopt};
+      scope = {.key = scope.key,
+               .tether = keeps_tethers ? scope.tether : std::nullopt,
+               .past = scope.past,
+               .near_at = scope.near_at};
     // A site that has moved to another region has no span of the last.
     if (scope.tether && scope.tether->wider.scope == Scope::region &&
         roster.settings.scopes_of(scope.key.id)[Scope::region] != scope.tether->wider.id)
@@ -99,21 +102,43 @@ void follow_roster(const Roster& roster, Frame& next) {
 
 }  // namespace
 
+ClusterTime mark_of(const Frame& frame, const Roster& roster) {
+  std::vector<Testimony<ClusterTime>> edges;
+  for (const Row& row : frame.timelines.front().rows) {
+    if (frame.is_fresh(row)) edges.push_back({row.site, row.anchor, row.pin.earliest});
+  }
+  return strongest_borne_out(std::move(edges), std::greater{}, roster).value_or(ClusterTime{});
+}
+
 Permit permit_in(const Frame& frame, ScopeKey key) {
-  const ListedScope* listed = find_listed(*frame.permits, key);
+  const ListedScope* found = find_listed(*frame.permits, key);
+  const ListedScope& listed = found != nullptr ? *found : ListedScope{};
   return Permit{.era = frame.era,
                 .mark = frame.permits->mark,
                 .hold = longest_hold(frame),
                 .offset = frame.permits->offset,
                 .padding = frame.scope_offset,
-                .tether = listed != nullptr ? listed->tether : std::nullopt,
-                .birth = listed != nullptr ? listed->birth : std::nullopt,
-                .unborn = listed == nullptr && frame.has_every_scope};
+                .tether = listed.tether,
+                .birth = listed.birth,
+                .unborn = found != nullptr ? listed.past.has_value() : frame.has_every_scope,
+                .past = listed.past,
+                .near_at = listed.near_at};
+}
+
+void list_old_scopes(Past past, const Roster& roster, const ScopeTable& table, Frame& first) {
+  std::set<ScopeKey> keys = scopes_in(roster);
+  for (const ScopeEntry& entry : table.entries) keys.insert(entry.key);
+  if (keys.size() > kMostListedScopes) {
+    first.has_every_scope = false;
+    return;
+  }
+  for (const ScopeKey key : keys) first.permits->scopes.push_back({.key = key, .past = past});
 }
 
 void take_birth(const TetherRequest& request, Frame& next) {
   const Tether tether{.wider = request.wider, .grant = request.grant, .bound = request.grant};
-  next.permits->scopes.push_back({request.key, tether, request.birth});
+  std::erase_if(next.permits->scopes, [&](const auto& scope) { return scope.key == request.key; });
+  next.permits->scopes.push_back({.key = request.key, .tether = tether, .birth = request.birth});
 }
 
 void renew_permits(const History& history, const std::vector<TetherRequest>& requests,

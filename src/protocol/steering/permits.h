@@ -28,6 +28,8 @@ struct Permit {
   std::optional<Tether> tether;
   std::optional<Birth> birth;  // for a while after it. It is too large to pass on
   bool unborn = false;  // it permits no pin, but the scope may offer its first to the cluster
+  std::optional<Past> past;  // these two as in ListedScope
+  std::optional<ClusterTime> near_at;
 
   // It serves for a report whose span of the cluster's time ends by then.
   ClusterTime expiry() const { return mark + permit_length(era); }
@@ -37,13 +39,15 @@ struct Permit {
     return rates.cluster_per_tick.most(hold) - rates.held_per_tick.fast.down(hold);
   }
 
-  void fields(auto& visit) { visit(era, mark, hold, offset, padding, tether, unborn, later()); }
+  void fields(auto& visit) { visit(era, mark, hold, offset, padding, tether, unborn, later(past, near_at)); }
   bool valid() const {
     return plausible(mark) && hold >= 0ns && hold <= kLongestHold && offset >= 0ns &&
-           padding >= offset && padding < 24h;
+           padding >= offset && padding < 24h && past <= Past::dated && plausible(near_at.value_or(mark));
   }
 };
 
+// The highest lower edge that enough of one site's new pins bear out.
+ClusterTime mark_of(const Frame& frame, const Roster& roster);
 // The frame must have its permits.
 Permit permit_in(const Frame& frame, ScopeKey key);
 
@@ -80,15 +84,18 @@ struct TetherRequest {
   std::optional<TetherTie> tie;
   // For a scope that is unborn. These pins keep to the grant, and to an offset of that era.
   std::optional<Birth> birth;
+  std::optional<ClusterTime> near_at;  // as in ListedScope
 
-  void fields(auto& visit) { visit(key, era, offset, wider, grant, tie, birth, later()); }
+  void fields(auto& visit) { visit(key, era, offset, wider, grant, tie, birth, later(near_at)); }
   bool valid() const {
     const auto is_distance = [](Duration length) { return length >= 0ns && length < 24h; };
     return wider.scope < key.scope && is_distance(offset) && is_distance(grant) &&
-           is_distance(tie.value_or(TetherTie{}).distance);
+           is_distance(tie.value_or(TetherTie{}).distance) && plausible(near_at.value_or(ClusterTime{}));
   }
 };
 
+// In an era's first frame: these scopes may have steered on alone, and so must close their leases.
+void list_old_scopes(Past past, const Roster& roster, const ScopeTable& table, Frame& first);
 // Lists an unborn scope with the request's first pins.
 void take_birth(const TetherRequest& request, Frame& next);
 // Gives the frame that was made of `history` its permits and its padding.

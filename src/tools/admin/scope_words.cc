@@ -60,7 +60,7 @@ bool ScopeWords::follow(ServerId server, const ScopeSteering& scope, Errand& err
     return true;
   }
   const bool needless =
-      word.down_for ? scope.creditable == 0ns : !(scope.tied && ends_old_spans(word.word));
+      word.down_for ? scope.creditable == 0ns : true;
   if (!named_ && scope.steered && needless) return true;
   word.ticket = scope.ticket;
   errand.steerer = server;

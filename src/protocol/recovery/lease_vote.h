@@ -1,0 +1,40 @@
+#pragma once
+
+// Rebuilds leased spans from the hosts', so that servers which reboot late in a cut go on.
+//
+// A host whose lease has lapsed votes too, for any time. Otherwise hosts that were frozen would be
+// the last with a vote.
+
+#include "protocol/recovery/handbacks.h"
+
+namespace sc {
+
+class LeaseVote {
+ public:
+  // As in Handbacks.
+  void add(Handback handback, const Instant& now, LocalTime not_before) {
+    PerScope<ClusterTime> expiries;
+    for (const Scope scope : {Scope::region, Scope::site}) {
+      const auto& [time, expiry] = handback.leases[scope];
+      if (time.id == 0 || !plausible(expiry)) continue;
+      handback.times[scope] = time;
+      expiries[scope] = expiry;
+      offered_ = true;
+    }
+    handback.times.cluster() = {};
+    handback.present.reset();
+    if (offered_) votes_.add(handback, now, not_before, /*own_scopes=*/true, expiries);
+  }
+  std::optional<Handbacks::Agreed> take(LocalTime now, Handbacks::Known known) {
+    known.own_scopes = true;
+    for (auto& scope : known.scopes.all) scope.backing = {.frames_lost = true};
+    return votes_.take(now, known);
+  }
+  void on_pause(Duration length, LocalTime now) { votes_.on_pause(length, now); }
+
+ private:
+  Handbacks votes_;
+  bool offered_ = false;  // any host has had a leased span
+};
+
+}  // namespace sc

@@ -1,0 +1,30 @@
+#include "protocol/server/closing.h"
+
+#include <algorithm>
+
+#include "protocol/steering/limits.h"
+
+namespace sc {
+
+Duration left_to_close(const OldLeases& old, const Permit& permit) {
+  const Era& era = permit.era;
+  const Rates rates = era.rates();
+  const Past past = permit.past.value_or(Past::leased);
+  const ClusterTime now = old.cluster.earliest;
+  // The old time lay within a spread of the cluster's when it was last seen, and the new one will.
+  Duration lead = 2 * scopes_spread(era);
+  Duration by_floor{};
+  if (permit.near_at) {
+    lead += parted(rates.real_per_cluster.most(old.cluster.latest - *permit.near_at), rates);
+  } else if (old.floor.era.id != 0) {
+    // The cluster's time may have begun anew since, so only disks and wall clocks relate the two.
+    lead += std::max(old.wall + old.floor.lead - now, 0ns);
+    if (past != Past::dated) by_floor = old.floor.saved_horizon + kLease + scopes_spread(era) - now;
+  }
+  Duration reads_last = old.endless ? beyond_reads(era, now) - now + kLongestHold : kLease;
+  if (past != Past::leased) reads_last = 0ns;
+  const Duration wait = rates.real_per_cluster.most(reads_last + lead);
+  return std::max({wait + rates.parting(wait) - old.counted, by_floor, 0ns});
+}
+
+}  // namespace sc
