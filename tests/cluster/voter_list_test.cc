@@ -123,10 +123,10 @@ TEST(VoterList, ARegionOutlivesAnyOneSiteWhileTwoServersAreLeft) {
 }
 
 TEST(VoterList, ARegionThatIsTheWholeClusterGoesByAMajorityOfServers) {
-  EXPECT_EQ(list_of({9, 3}, 0), VoterList::plain(between(1, 12), 0));
+  EXPECT_EQ(list_of({9, 3}, 0), (VoterList{.servers = between(1, 12), .upgraded = true}));
 }
 
-TEST(VoterList, SmallListsAreThoseOfRelease060AndNoOtherPassesForOne) {
+TEST(VoterList, NoUpgradedListPassesForOneOfRelease060) {
   struct Released {
     Ids servers;
     ServerId outsider = 0;
@@ -136,12 +136,11 @@ TEST(VoterList, SmallListsAreThoseOfRelease060AndNoOtherPassesForOne) {
   for (const Sizes& sizes : layouts(12)) {
     const VoterList list = list_of(sizes);
     EXPECT_EQ(decode<VoterList>(encode(list)), list);
-    EXPECT_EQ(decode<Released>(encode(list)).has_value(), list.is_plain());
+    EXPECT_FALSE(decode<Released>(encode(list)));
   }
-  for (const Sizes& sizes : {Sizes{1}, {2}, {3}, {4}, {6}, {2, 2}, {3, 3}}) {
-    const VoterList list = list_of(sizes);
-    EXPECT_EQ(list, VoterList::plain(list.servers, kOutsider));
-  }
+  const VoterList released{.servers = between(1, 4), .outsider = kOutsider};
+  EXPECT_EQ(decode<Released>(encode(released)).value().outsider, kOutsider);
+  EXPECT_EQ(decode<VoterList>(encode(released)), released);
 }
 
 }  // namespace

@@ -96,7 +96,7 @@ class Heirs : public AnchorReplies {
 
   void join(size_t server) {
     claimant.on_answer(id(server), Joined{.key = site,
-                                          .term = claimant.term(),
+                                          .term = claimant.join_for(id(server)).term,
                                           .number = claimant.join_for(id(server)).number,
                                           .token = ++tokens,
                                           .sure = true});

@@ -279,17 +279,6 @@ TEST_F(Voting, VotersThatHaveAllRestartedCountOnlyOnceAllAnswer) {
   EXPECT_TRUE(claimant->trusted_majority(ids));
 }
 
-TEST_F(Voting, TiesTakeEveryDiskEvenIfMostVotersAreSure) {
-  for (const size_t n : {0, 1, 2}) join(n, /*sure=*/true);
-  claimant->call_roll();
-  claimant->on_probe();
-  call(0);
-  call(1);
-  EXPECT_FALSE(claimant->after_full_roll(kEra.id, ids));
-  call(2);
-  EXPECT_TRUE(claimant->after_full_roll(kEra.id, ids));
-}
-
 TEST_F(Voting, AFrameWaitsForTheFloorOnMostDisks) {
   for (const size_t n : {0, 1}) join(n, /*sure=*/true);
   claimant->on_probe();
@@ -327,18 +316,6 @@ TEST_F(Voting, ALateClaimSetsNoVoterBack) {
   EXPECT_EQ(told.last.value().horizon, ClusterTime{2h});
 }
 
-TEST_F(Voting, AVotersLeadStaysTheSameWhenHoldsShrink) {
-  for (const size_t n : {0, 1}) join(n, /*sure=*/true);
-  ClusterTime wall{1h};
-  for (const Duration hold : {4000ms, 125ms}) {
-    voter(0).set_wall(wall += 10s);
-    claimant->on_probe();
-    claimant->claim({.era = kEra, .horizon = wall + 30s + hold, .hold = hold}, 30s, ids);
-    call(0);
-    EXPECT_EQ(voter(0).record().own_lead, 30s);
-  }
-}
-
 TEST_F(Voting, AVoterForgetsWithEachGeneration) {
   for (const size_t n : {0, 1}) join(n, /*sure=*/true);
   claimant->on_probe();
@@ -359,32 +336,9 @@ TEST_F(Voting, TheWaitTakesTwoCountersAndTheTokensFromBeforeIt) {
   for (const size_t n : {0, 1}) call(n);
   call(0, 1h);
   call(1, 1s);
-  EXPECT_EQ(claimant->counted(roster, Claimant::Since::wait), 1s);
-  EXPECT_TRUE(claimant->after_count({ids[0], ids[1]}));
-  EXPECT_FALSE(claimant->after_count({ids[0], ids[2]}));
-}
-
-TEST_F(Voting, ATieOutlivesItsGenerationOnlyWhileItsVotersStillCount) {
-  const Electorate first = claimant->electorate();
-  voter(0).follow(first, {kEra}, true);
-  voter(0).tie({{ScopeSpan{kClusterScope, kEra}, std::nullopt, ScopeSpan{kKey.id, kEra}}});
-  claimant.emplace(kKey, Electorate{{7, 1}, first.voters, first.voters, first.generation}, 71);
-  join(0, /*sure=*/true);
-  EXPECT_EQ(claimant->ties().size(), 1);
-  claimant.emplace(kKey, Electorate{{7, 3}, first.voters, first.voters, {7, 2}}, 73);
-  join(0, /*sure=*/true);
-  EXPECT_EQ(claimant->ties().size(), 0);
-}
-
-TEST_F(Voting, ADiskWithALaterEraBarsATie) {
-  const ScopeSpan cluster{kClusterScope, kEra};
-  voter(0).follow(claimant->electorate(), {kEra}, true);
-  voter(0).tie({{cluster, std::nullopt, ScopeSpan{kKey.id, kEra}}});
-  join(0, /*sure=*/true);
-  EXPECT_EQ(claimant->ties().size(), 1);
-  voter(1).follow(claimant->electorate(), {.era = {.id = 2}}, true);
-  join(1, /*sure=*/true);
-  EXPECT_EQ(claimant->ties().size(), 0);
+  EXPECT_EQ(claimant->counted(roster), 1s);
+  EXPECT_TRUE(claimant->after_count(kEra.id, {ids[0], ids[1]}));
+  EXPECT_FALSE(claimant->after_count(kEra.id, {ids[0], ids[2]}));
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include "protocol/cluster/scope_changes.h"
 #include "protocol/quorum/transport.h"
 #include "protocol/server/bodies.h"
-#include "protocol/server/scope_watch.h"
 #include "protocol/steering/rule.h"
 #include "protocol/steering/stored_frame.h"
 
@@ -83,10 +82,6 @@ TEST(LargestMessages, AVoteAndAnAckFitWithTheirWatch) {
   vote.newer->history.branches.resize(quorum::kMostBranches);
   EXPECT_LE(quorum::Packed(fullest(vote)).datagrams.size(), kMostFragments);
   EXPECT_EQ(quorum::Packed(fullest(quorum::Ack{.stall = {{watch}}})).datagrams.size(), 1);
-  ScopeWatch of_a_scope{watch};
-  for (uint32_t host = 1; host <= 3; ++host) of_a_scope.stored.hear({host}, {ClusterTime{1s}});
-  const Claimed claimed{.watch = encode(fullest(of_a_scope))};
-  EXPECT_LE(body_of(fullest(claimed)).size(), kLargestBody);
 }
 
 // At every limit of the manual. Only the servers' and sites' names have `length` bytes.

@@ -116,6 +116,20 @@ TEST_F(ErasOfScopes, AServerThatLearnsOfTheirLevelLateTakesASitesEarlierEra) {
   EXPECT_EQ(era_of_span(keepers[0], Scope::site), 5);
 }
 
+TEST_F(ErasOfScopes, AfterTheirLevelAScopeKeepsItsOwnUntilItHasNewsInTheClusters) {
+  for (const auto& [n, own] : {std::pair{0, 5}, {1, 9}}) {
+    pin(keepers[n], Scope::cluster, 7);
+    pin(keepers[n], Scope::site, own);
+  }
+  set_level(kBasePinsLevel);
+  for (const auto& [n, own] : {std::pair{0, 5}, {1, 9}}) {
+    pin(keepers[n], Scope::cluster, 7);
+    EXPECT_EQ(era_of_span(keepers[n], Scope::site), own);
+    pin(keepers[n], Scope::site, 7);
+    EXPECT_EQ(era_of_span(keepers[n], Scope::site), 7);
+  }
+}
+
 TEST_F(ErasOfScopes, TheNoteKeepsEach) {
   pin(keepers[0], Scope::cluster, 7);
   pin(keepers[0], Scope::site, 5);

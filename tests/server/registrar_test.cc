@@ -38,8 +38,6 @@ class Registering : public testing::Test {
   // Whether the table changed.
   bool revise(const std::vector<ScopeReport>& reports = {}) {
     ScopeFacts facts{&roster, &frame, resumed_in};
-    facts.missed_scopes_ended = waited;
-    facts.all_upgraded = all_upgraded;
     for (const ScopeReport& report : reports) facts.reports[report.key] = report;
     const auto next = revised(table, facts, {epoch, ++sequence});
     table = next.value_or(table);
@@ -52,11 +50,8 @@ class Registering : public testing::Test {
     const ScopeEntry* found = table.find(key(name));
     return found != nullptr ? *found : ScopeEntry{};
   }
-  ScopeReport report(std::string_view name, uint64_t term = 1) const {
-    return {.key = key(name),
-            .generation = entry(name).electorate.generation,
-            .handed_over = true,
-            .term = term};
+  ScopeReport report(std::string_view name) const {
+    return {.key = key(name), .generation = entry(name).electorate.generation, .handed_over = true};
   }
 
   Roster roster;
@@ -65,8 +60,6 @@ class Registering : public testing::Test {
   Epoch epoch = 10;
   Epoch resumed_in = 10;
   uint64_t sequence = 0;
-  bool waited = true;  // since the register came from disks
-  bool all_upgraded = false;
 };
 
 class RenamingRegions : public Registering {
@@ -89,7 +82,6 @@ class RenamingRegions : public Registering {
 };
 
 TEST_F(RenamingRegions, OneWaitsOnlyWhileHundredsOfEndedOnesCrowdTheTable) {
-  all_upgraded = true;
   const int turns = rename();
   EXPECT_GT(turns, 250);
   EXPECT_LT(turns, 1000);
@@ -99,27 +91,19 @@ TEST_F(RenamingRegions, OneWaitsOnlyWhileHundredsOfEndedOnesCrowdTheTable) {
   EXPECT_TRUE(is_listed());
 }
 
-TEST_F(RenamingRegions, TheTableStaysReadableUntilAllServersAreUpgraded) {
-  EXPECT_GT(rename(), 100);
-  EXPECT_LT(encoded_size(table), kLongCount);
-  all_upgraded = true;
+TEST_F(Registering, ATableOfLevelFourGetsNewVotersAndStaysEndlessUntilEachScopeIsNear) {
   revise();
-  EXPECT_TRUE(is_listed());
-}
-
-TEST_F(Registering, ListsGetWeightsOnceAllServersAreUpgradedAndKeepThem) {
-  revise();
-  EXPECT_TRUE(entry("r").electorate.voters.is_plain());
-  const Electorate of_a = entry("a").electorate;
-  const Electorate of_b = entry("b").electorate;
-  all_upgraded = true;
-  revise();
-  EXPECT_EQ(entry("r").electorate.voters.outsider_votes, 2);
-  EXPECT_THAT(entry("r").electorate.old.all(), servers({"a1", "a2", "a3", "b1", "b2"}));
-  EXPECT_EQ(entry("a").electorate, of_a);
-  EXPECT_EQ(entry("b").electorate, of_b);
-  all_upgraded = false;  // as for a new steerer
-  EXPECT_FALSE(revise());
+  table.upgraded = false;
+  for (ScopeEntry& one : table.entries) one.electorate.voters.upgraded = false;
+  ScopeReport near = report("a");
+  near.near = true;
+  revise({near});
+  EXPECT_TRUE(entry("a").electorate.joint());
+  EXPECT_TRUE(entry("a").endless);
+  near.generation = entry("a").electorate.generation;
+  revise({near});
+  EXPECT_FALSE(entry("a").endless);
+  EXPECT_TRUE(entry("b").endless);
 }
 
 TEST_F(Registering, ASiteThatIsDownToOneServerKeepsItsVotersWhileMembersAreAQuorum) {
@@ -139,7 +123,7 @@ TEST_F(Registering, ASiteThatIsDownToOneServerKeepsItsVotersWhileMembersAreAQuor
 TEST_F(Registering, AnEvenSiteGetsAnOutsiderFromItsRegionAndOneThatOnlyVotesHasNoScope) {
   ASSERT_TRUE(revise());
   EXPECT_THAT(entry("a").electorate.all(), servers({"a1", "a2", "a3"}));
-  EXPECT_THAT(entry("r").electorate.all(), servers({"a1", "a2", "a3", "b1", "b2"}));
+  EXPECT_THAT(entry("r").electorate.voters.servers, servers({"a1", "a2", "a3", "b1", "b2"}));
   EXPECT_EQ(roster.find(entry("b").electorate.voters.outsider)->site, "a");
   EXPECT_EQ(table.find(key("d")), nullptr);
   EXPECT_FALSE(revise());
@@ -168,101 +152,14 @@ TEST_F(Registering, VotersThatAreGivenUpLeaveTheRestToHandOver) {
   set_members({"b1", "b2"});
   revise();
   give_up_voters(table, {id_of("a1"), id_of("a2"), id_of("a3")}, {epoch + 1, 1});
-  EXPECT_THAT(entry("r").electorate.old.all(), servers({"b1", "b2"}));
+  EXPECT_THAT(entry("r").electorate.old.servers, servers({"b1", "b2"}));
   EXPECT_EQ(entry("r").electorate.generation.epoch, epoch + 1);
   EXPECT_TRUE(entry("a").electorate.ended());
 }
 
-TEST_F(Registering, AScopeIsBornOnlyOnce) {
-  revise();
-  EXPECT_FALSE(entry("a").birth);
-  revise({report("a", 7)});
-  revise({report("a", 8)});
-  EXPECT_EQ(entry("a").birth.value().term, 7);
-  ScopeReport steered = report("a");
-  steered.floor = {frame.era, frame.horizon};
-  revise({steered});
-  revise({report("a", 9)});  // from empty disks
-  EXPECT_FALSE(entry("a").birth);
-  EXPECT_EQ(entry("a").floor, steered.floor);
-}
-
-TEST_F(Registering, DisksThatMayHaveMissedABirthGiveNoOtherInThatEra) {
-  revise();
-  epoch = resumed_in = 20;
-  revise({report("a")});
-  EXPECT_FALSE(entry("a").birth);
-  roster.members.push_back({"d2", "d"});
-  revise();
-  revise({report("d")});
-  EXPECT_TRUE(entry("d").birth);
-  frame.era.id = 20;
-  revise({report("a")});
-  EXPECT_TRUE(entry("a").birth);
-}
-
-TEST_F(Registering, AbsenceProvesNothingForOneWaitAfterTheRegisterCameFromDisks) {
-  revise();
-  epoch = resumed_in = 20;
-  waited = false;
-  revise();
-  roster.members.push_back({"d2", "d"});
-  revise();
-  revise({report("d")});
-  EXPECT_FALSE(entry("d").birth);
-}
-
-TEST_F(Registering, NoScopeIsBornAfterARecoveryHasStruckItsVoters) {
-  revise();
-  set_members({"b1", "b2"});
-  revise();
-  give_up_voters(table, {id_of("a1"), id_of("a2"), id_of("a3")}, {epoch, ++sequence});
-  revise({report("r")});
-  EXPECT_FALSE(entry("r").birth);
-}
-
-TEST_F(Registering, NoFirstFrameIsFreeWhileTheClustersPinsOfAScopeMayBeRead) {
-  const auto regions = std::exchange(roster.settings.regions, {});
-  table.inherits = true;
-  table.raised_in = epoch;
-  revise();
-  roster.settings.regions = regions;
-  revise();
-  revise({report("a"), report("r")});
-  for (const char* name : {"a", "r"}) {
-    EXPECT_EQ(entry(name).birth.value().term, 0);
-    EXPECT_EQ(entry(name).birth.value().half_width, frame.scope_offset);
-  }
-}
-
-TEST_F(Registering, DisksFromTheStepGiveNoTieSinceTheScopesMayHaveParted) {
-  table.inherits = true;
-  table.raised_in = epoch;
-  epoch = resumed_in = 20;
-  revise();
-  revise({report("a")});
-  EXPECT_FALSE(entry("a").birth);
-  EXPECT_EQ(entry("a").floor.saved_horizon, frame.horizon);
-}
-
-TEST_F(Registering, ANameReturnsInALaterEraThanItsLast) {
-  revise();
-  const auto regions = std::exchange(roster.settings.regions, {});
-  revise();
-  ScopeReport last = report("r");
-  last.floor = {roster.settings.era(500), frame.horizon};
-  revise({last});
-  set_time(beyond_reads(frame.era, frame.horizon));
-  revise();
-  roster.settings.regions = regions;
-  revise();
-  revise({report("r")});
-  EXPECT_GT(entry("r").birth.value().first_era().id, 500);
-}
-
 TEST_F(Registering, ANameIsFreeOnlyOnceNoSpanOfItsLastScopeCanBeRead) {
   revise();
-  const auto regions = std::exchange(roster.settings.regions, {});
+  roster.settings.regions = {};
   revise();
   ScopeReport last = report("r");
   last.floor = {frame.era, frame.horizon - 1min};  // it lags the cluster
@@ -274,11 +171,7 @@ TEST_F(Registering, ANameIsFreeOnlyOnceNoSpanOfItsLastScopeCanBeRead) {
   EXPECT_TRUE(entry("r").electorate.ended());
   set_time(free);
   revise();
-  roster.settings.regions = regions;
-  revise();
-  last.generation = entry("r").electorate.generation;
-  revise({last});
-  EXPECT_TRUE(entry("r").birth);
+  EXPECT_EQ(table.find(key("r")), nullptr);
 }
 
 TEST_F(Registering, ARegisterThatHasGoneBackOvertakesItsVoters) {

@@ -148,7 +148,8 @@ class Launch {
     if (word == Word::none) return {};
     TRY(steering());
     for (const OwnScope& scope : own_scopes(view_)) {
-      if (!scope.steered) return fail("the scope of {} has no time yet{}", scope.title(), waits_text(view_));
+      if (!scope.steered)
+        return fail("the scope of {} has no time yet{}", scope.title(), waits_text(view_));
     }
     return {};
   }

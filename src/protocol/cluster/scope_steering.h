@@ -30,7 +30,7 @@ struct ScopeSteering {
   bool changing = false;           // the old voters have yet to hand over
   bool lacks_old_voters = false;   // and too few of them answer
   bool lacks_sure_voters = false;  // a majority answers, but too few of those count
-  Duration creditable{};  // as in ServerStatus
+  Duration creditable{};           // as in ServerStatus
 
   void fields(auto& visit) {
     auto tied = retired<bool>();

@@ -114,20 +114,6 @@ Wait wait_for_walls(const std::string& server, Duration so_far) {
           so_far};
 }
 
-Wait wait_for_voters(const Wait& for_era) {
-  return {
-      "no era can begin, since its voters have restarted, and only one that doesn't answer may "
-      "know how far its stamps went",
-      "start or reconnect that one; or " + for_era.remedy, for_era.so_far};
-}
-
-Wait wait_for_cluster(Duration so_far) {
-  return {
-      "no era can begin, since its old voters were given up, and only the cluster's time shows "
-      "how far their stamps went",
-      "reconnect its servers to a majority of the cluster, and see that this has its time", so_far};
-}
-
 Outage outage_of(Outage::Cause cause, uint32_t seconds_to_era, Word word) {
   if (!ends_by_an_era(cause)) return {cause};
   // The operator has done all that was asked for.

@@ -37,9 +37,6 @@ std::optional<Wait> wait_in(Outage::Cause cause, Duration so_far, Duration left,
                             const EraAdvice& advice);
 Wait wait_for_other_steerer(const Address& host, Duration so_far);
 Wait wait_for_walls(const std::string& server, Duration so_far);
-// Of a site or region. `for_era` is how it would wait if all its voters answered.
-Wait wait_for_voters(const Wait& for_era);
-Wait wait_for_cluster(Duration so_far);
 
 // All that hosts and the other servers are told of the steerer's decision.
 Outage outage_of(Outage::Cause cause, uint32_t seconds_to_era, Word word);

@@ -107,7 +107,7 @@ std::optional<Leased> Peers::lease_from(SiteId site, Scope scope, size_t needed,
 size_t Peers::sources(SiteId site, Scope scope, LocalTime since) const {
   return std::ranges::count_if(peers_, [&](const Peer& peer) {
     return peer.site == site && !peer.replaced && peer.heard >= since &&
- (peer.times[scope] || peer.leases[scope]);
+           (peer.times[scope] || peer.leases[scope]);
   });
 }
 

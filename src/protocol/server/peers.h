@@ -53,14 +53,13 @@ class Peers {
                                     const Rates& rates) const;
   // The same of their leased spans that are live.
   std::optional<Leased> lease_from(SiteId site, Scope scope, size_t needed, LocalTime now,
- const Rates& rates) const;
+                                   const Rates& rates) const;
   // How many of a site's peers gave a scope's time since an instant.
   size_t sources(SiteId site, Scope scope, LocalTime since) const;
   // Whether two of this server's own site disagree with it, or most of all that it hears.
   bool outvote(SiteId home, const Topology& topology, LocalTime now) const;
   // Whether a peer of its own site disagrees with it, and no other there with that peer.
-  bool stands_alone(SiteId home, LocalTime now,
-                    const Rates& rates) const;
+  bool stands_alone(SiteId home, LocalTime now, const Rates& rates) const;
   // Adds the links that the steerer can use: to the other anchors, and to the frame's oscillators.
   void report_links(const std::vector<ServerId>& anchors, const HasRow& has_row,
                     Report& report) const;

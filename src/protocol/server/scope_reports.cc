@@ -46,7 +46,8 @@ std::vector<ProbeReply> ScopeReports::with_leases(std::optional<ClusterTime> unb
   std::vector<ProbeReply> replies = replies_;
   for (ProbeReply& reply : replies) {
     const auto span = reply.leased.span();
-    if (!span || !(is_live(*span, reply.expiry) || (unbroken_since && reply.expiry > unbroken_since)))
+    if (!span ||
+        !(is_live(*span, reply.expiry) || (unbroken_since && reply.expiry > unbroken_since)))
       continue;
     std::vector<Estimate>& estimates = reply.report.times.cluster().estimates;
     estimates.insert(estimates.end(), reply.leased.estimates.begin(), reply.leased.estimates.end());

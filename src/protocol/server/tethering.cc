@@ -84,8 +84,8 @@ std::optional<TetherRequest> Tethering::review(ScopeKey key, const ScopeReports&
     due |= request.offset > permit.offset;
 
     const Duration grant = keeps ? permit.tether->grant : permit.offset;
-    const Duration wanted =
-        grant_for(need_against(request.wider, permit.offset, *frame, reports, permit).value_or(grant));
+    const Duration wanted = grant_for(
+        need_against(request.wider, permit.offset, *frame, reports, permit).value_or(grant));
     const bool too_loose = wanted + kGrantMargin < grant;
     too_loose_since_ = too_loose ? std::optional{too_loose_since_.value_or(now)} : std::nullopt;
     const bool changes = !keeps || wanted > grant + kGrantMargin / 2 ||

@@ -27,7 +27,7 @@ struct Permit {
   Duration padding{};
   std::optional<Tether> tether;
   std::optional<Birth> birth;  // for a while after it. It is too large to pass on
-  bool unborn = false;  // it permits no pin, but the scope may offer its first to the cluster
+  bool unborn = false;       // it permits no pin, but the scope may offer its first to the cluster
   std::optional<Past> past;  // these two as in ListedScope
   std::optional<ClusterTime> near_at;
 
@@ -39,10 +39,13 @@ struct Permit {
     return rates.cluster_per_tick.most(hold) - rates.held_per_tick.fast.down(hold);
   }
 
-  void fields(auto& visit) { visit(era, mark, hold, offset, padding, tether, unborn, later(past, near_at)); }
+  void fields(auto& visit) {
+    visit(era, mark, hold, offset, padding, tether, unborn, later(past, near_at));
+  }
   bool valid() const {
     return plausible(mark) && hold >= 0ns && hold <= kLongestHold && offset >= 0ns &&
-           padding >= offset && padding < 24h && past <= Past::dated && plausible(near_at.value_or(mark));
+           padding >= offset && padding < 24h && past <= Past::dated &&
+           plausible(near_at.value_or(mark));
   }
 };
 
@@ -90,7 +93,8 @@ struct TetherRequest {
   bool valid() const {
     const auto is_distance = [](Duration length) { return length >= 0ns && length < 24h; };
     return wider.scope < key.scope && is_distance(offset) && is_distance(grant) &&
-           is_distance(tie.value_or(TetherTie{}).distance) && plausible(near_at.value_or(ClusterTime{}));
+           is_distance(tie.value_or(TetherTie{}).distance) &&
+           plausible(near_at.value_or(ClusterTime{}));
   }
 };
 

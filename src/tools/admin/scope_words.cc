@@ -59,8 +59,7 @@ bool ScopeWords::follow(ServerId server, const ScopeSteering& scope, Errand& err
     refusal_ = "the scope's steerer or voters have changed meanwhile; see `spanclock status`";
     return true;
   }
-  const bool needless =
-      word.down_for ? scope.creditable == 0ns : true;
+  const bool needless = word.down_for ? scope.creditable == 0ns : true;
   if (!named_ && scope.steered && needless) return true;
   word.ticket = scope.ticket;
   errand.steerer = server;

@@ -1,0 +1,57 @@
+#include "protocol/server/closing.h"
+
+#include <gtest/gtest.h>
+
+namespace sc {
+namespace {
+
+constexpr Era kEra{7, 100, 150, 250ms};
+constexpr ClusterTime kNow{1000h};
+
+class Closing : public testing::Test {
+ protected:
+  Duration left() const { return left_to_close(old, permit); }
+
+  OldLeases old{.floor = {.era = kEra, .saved_horizon = kNow - 1h},
+                .cluster = {kNow, kNow},
+                .wall = kNow};
+  Permit permit{.era = kEra, .near_at = kNow};
+};
+
+TEST_F(Closing, TakesALeaseAndBothSpreads) {
+  EXPECT_GE(left(), 11'500ms);
+  old.counted = 11'600ms;
+  EXPECT_EQ(left(), 0ns);
+}
+
+TEST_F(Closing, TakesHalfAMillisecondMoreForEachSecondUnseen) {
+  const Duration at_once = left();
+  permit.near_at = kNow - 8h;
+  EXPECT_GE(left() - at_once, 14'400ms);
+  EXPECT_LT(left() - at_once, 14'500ms);
+}
+
+TEST_F(Closing, InANewEraTheClustersTimeMustPassTheFloor) {
+  permit.near_at.reset();
+  old.counted = 1h;
+  old.floor.saved_horizon = kNow + 30s;
+  EXPECT_GE(left(), 30s + kLease);
+  permit.past = Past::dated;
+  EXPECT_EQ(left(), 0ns);
+}
+
+TEST_F(Closing, InANewEraALeadOverTheClustersTimeIsWaitedOut) {
+  permit.near_at.reset();
+  old.floor.lead = 5min;
+  EXPECT_GE(left(), 5min + kLease);
+  old.wall = kNow - 5min;
+  EXPECT_LT(left(), 12s);
+}
+
+TEST_F(Closing, SpansWithNoExpiryTakeTheWaitForAnEra) {
+  old.endless = true;
+  EXPECT_GT(left(), kEra.readable_for());
+}
+
+}  // namespace
+}  // namespace sc
