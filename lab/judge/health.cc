@@ -23,10 +23,8 @@ std::vector<Health> health_of_hosts(const Situation& situation, const Scenario& 
   for (SiteIndex site = 0; site < sites.size(); ++site) {
     if (in_site[site] == 1 && !scenario.sites[site].only_votes) sites[site].needed = 1;
   }
-  const Reach reach(
-      std::move(members), std::move(sites),
-      [&](NodeId a, NodeId b) { return exchanges(situation, a, b); },
-      has_own_scopes(scenario) ? std::optional{Reach::OwnScopes{}} : std::nullopt);
+  const Reach reach(std::move(members), std::move(sites),
+                    [&](NodeId a, NodeId b) { return exchanges(situation, a, b); });
 
   std::vector<Health> hosts(situation.nodes.size());
   for (NodeId id = 0; id < situation.nodes.size(); ++id) {
@@ -35,9 +33,9 @@ std::vector<Health> health_of_hosts(const Situation& situation, const Scenario& 
     Health& host = hosts[id];
     host.site_stopped = gives_time(scenario, node.site) && running[node.site] == 0;
     for (const Scope scope : scopes_read(scenario)) {
-      host.bound[scope] = reach.binds(id, node.site, scope, scope);
-      host.by_cluster[scope] =
-          host.bound[scope] && reach.binds(id, node.site, scope, Scope::cluster);
+      // Beside a majority of the cluster it is bound even if the outsider might be out of reach.
+      host.by_cluster[scope] = reach.binds(id, node.site, scope, Scope::cluster);
+      host.bound[scope] = host.by_cluster[scope] || reach.binds(id, node.site, scope, scope);
     }
   }
   return hosts;

@@ -38,9 +38,6 @@ struct SiteTally {
 // What one feed found since it last handed in.
 struct Tally {
   PerScope<std::vector<SiteTally>> sites;  // empty for a kind of scope that isn't read
-  // The same without the reads that are expected to be too wide; empty if none are.
-  PerScope<std::vector<SiteTally>> held;
-  Violations cut_off_too_wide;  // of those left out
   PerScope<std::map<SiteIndex, Histogram>> commit_waits;
   Histogram closing;  // half-widths in the last second, of hosts that nothing afflicts
   uint64_t reads = 0;
@@ -90,6 +87,9 @@ class HostCheck {
     // The read from which the drift bound allows the least width now.
     RunTime base_at = -kEndOfTime;
     Duration base_half_width{};
+    // The same as the first fault began, unless anything has since excused more growth.
+    std::optional<std::pair<RunTime, Duration>> calm;
+    bool fell_back = false;               // on its base span, since it last narrowed
     RunTime recovered_for = -kEndOfTime;  // the `restored_from` that it has recovered for
     bool wide = false;                    // its last read, while it recovers
     Duration widest{};                    // since it last narrowed, which shows a sync
@@ -106,8 +106,8 @@ class HostCheck {
   // Each of these times is kEndOfTime while its cause lasts, here and in Host.
   struct Bond {
     std::atomic<RunTime> healthy_from{-kEndOfTime};
-    std::atomic<RunTime> steered_from{-kEndOfTime};   // healthy, and by a majority of the cluster
-    std::atomic<RunTime> restored_from{-kEndOfTime};  // and a server of its own site runs
+    // With a majority of the cluster, and while a server of its own site runs.
+    std::atomic<RunTime> restored_from{-kEndOfTime};
 
     void follow(const Health& health, Scope scope, RunTime now);
   };
@@ -133,15 +133,15 @@ class HostCheck {
   void follow_exposure(const Read& read, Duration half_width, Host& host) const;
   void follow_syncs(const Read& read, Duration half_width, Host& host) const;
   Duration allowance_for_steps(const Read& read, const Host& host) const;
+  bool may_fall_back(const Read& read, Duration half_width, const Track& track) const;
   void check_growth(const Read& read, Duration half_width, Host& host, Tally& tally) const;
   void follow_recovery(const Read& read, Duration half_width, RunTime restored_from, Track& track,
                        Tally& tally) const;
-  void note_cut_off(const Read& read, Duration half_width, Tally& tally) const;
 
   const Scenario* scenario_;
   const std::vector<Node>* nodes_;
   double drift_bound_;
-  bool expects_cut_off_wide_;
+  std::atomic<RunTime> first_fault_{kEndOfTime};
   Situation calm_;
   std::vector<Host> hosts_;
   std::map<SiteIndex, NodeId> first_liars_;

@@ -43,7 +43,6 @@ struct Judge::State {
         epochs(nodes),
         claims(nodes),
         timelines{{Timeline(scenario), Timeline(scenario), Timeline(scenario)}},
-        held(timelines),
         sample_hosts(scenario.sites.size()) {
     for (NodeId id = 0; id < nodes.size(); ++id) {
       if (nodes[id].is_host()) sample_hosts[nodes[id].site] = id;
@@ -79,11 +78,9 @@ struct Judge::State {
   void take(int64_t second, const Tally& tally) {
     for (const Scope scope : kScopes) {
       timelines[scope].add(second, tally.sites[scope]);
-      if (!tally.held[scope].empty()) held[scope].add(second, tally.held[scope]);
       for (const auto& [site, waits] : tally.commit_waits[scope])
         total.commit_waits[scope][site].merge(waits);
     }
-    known_widths[KnownWidth::cut_off_scope].merge(tally.cut_off_too_wide);
     total.closing.merge(tally.closing);
     total.reads += tally.reads;
     total.measured_reads += tally.measured_reads;
@@ -141,13 +138,13 @@ struct Judge::State {
     return commit_waits_of(all);
   }
 
-  void fill_widths(Report& report, PerScope<Timeline>& from) const {
-    for (Timeline& timeline : from.all) timeline.close_before(kEndOfTime);
-    from.cluster().fill(report, steerer_crashes);
+  void fill_widths(Report& report) {
+    for (Timeline& timeline : timelines.all) timeline.close_before(kEndOfTime);
+    timelines.cluster().fill(report, steerer_crashes);
     report.commit_wait = fill_waits(report.sites, Scope::cluster);
     if (!scenario.load.scopes) return;
     for (const Scope scope : {Scope::region, Scope::site}) {
-      ScopeReport& added = report.scopes.emplace_back(from[scope].widths());
+      ScopeReport& added = report.scopes.emplace_back(timelines[scope].widths());
       added.kind = scope;
       added.commit_wait = fill_waits(added.sites, scope);
       std::erase_if(added.sites,
@@ -166,7 +163,6 @@ struct Judge::State {
   EpochCheck epochs;
   ClaimCheck claims;
   PerScope<Timeline> timelines;
-  PerScope<Timeline> held;  // without the reads that are expected to be too wide, if any are
   std::map<KnownWidth, Violations> known_widths;
   Tally total;
   Violations disorder;
@@ -473,15 +469,9 @@ Report Judge::finish(const RunFacts& facts) {
                                                     to_seconds(scenario.duration));
   report.faults = state.faults;
   report.takeovers = state.epochs.takeovers();
-  // The report shows every bound read, even those that the limits leave out.
-  Report judged = report;
-  state.fill_widths(report, state.timelines);
-  state.fill_widths(judged, has(scenario.expect.too_wide, KnownWidth::cut_off_scope)
-                                ? state.held
-                                : state.timelines);
-  check_expectations(scenario.expect, judged);
-  check_favoured_waits(scenario, judged);
-  report.failures = std::move(judged.failures);
+  state.fill_widths(report);
+  check_expectations(scenario.expect, report);
+  check_favoured_waits(scenario, report);
   check_width_limits(scenario, state.timelines, report);
   check_known_widths(scenario.expect, state.known_widths, report);
   return report;

@@ -6,16 +6,6 @@
 
 namespace sc::lab {
 
-namespace {
-
-bool is_pinned(bool reaches_own, bool reaches_cluster,
-               const std::optional<Reach::OwnScopes>& own_scopes) {
-  if (!own_scopes) return reaches_own || reaches_cluster;
-  return reaches_own && (reaches_cluster || !own_scopes->needs_permits);
-}
-
-}  // namespace
-
 bool exchanges(const Situation& situation, NodeId a, NodeId b) {
   return situation.passes(a, b) && situation.passes(b, a);
 }
@@ -28,11 +18,11 @@ std::vector<Reach::Site> sites_in(const Scenario& scenario, const std::vector<Re
 }
 
 Reach::Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exchanges,
-             std::optional<OwnScopes> own_scopes)
+             std::vector<Layout> earlier)
     : members_(std::move(members)),
       sites_(std::move(sites)),
       exchanges_(std::move(exchanges)),
-      own_scopes_(std::move(own_scopes)),
+      earlier_(std::move(earlier)),
       steered_(sites_.size()) {
   for (const Server& member : members_) layout_[member.id] = scopes_of(member.site, sites_);
   linked_ = links(/*to_enough=*/false);
@@ -52,12 +42,10 @@ Reach::Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exc
                                                     : nullptr;
   };
   for (SiteIndex site = 0; site < sites_.size(); ++site) {
-    const Group* of_cluster = winner(site, Scope::cluster);
     for (const Scope voters : kScopes) {
       const Group* own = winner(site, voters);
-      for (size_t i = 0; i < members_.size(); ++i) {
-        const auto in = [i](const Group* group) { return group && has(group->servers, i); };
-        if (members_[i].site == site && is_pinned(in(own), in(of_cluster), own_scopes_))
+      for (size_t i = 0; own != nullptr && i < members_.size(); ++i) {
+        if (members_[i].site == site && has(own->servers, i))
           steered_[site][voters].push_back(members_[i].id);
       }
     }
@@ -120,7 +108,6 @@ Reach::Turnout Reach::turnout(const Group& group, const Layout& layout, SiteInde
                          group.reaches[member - members_.begin()];
     if (id != 0 && scopes[scope] == id) {
       by_site[scopes[Scope::site]].push_back(server);
-      votes.list.servers.push_back(server);
       if (reached) votes.reached.push_back(server);
       if (reached && !member->unsure[scope]) votes.sure.push_back(server);
     } else {
@@ -133,8 +120,7 @@ Reach::Turnout Reach::turnout(const Group& group, const Layout& layout, SiteInde
   if (outsider_reached) votes.reached.push_back(kOutsider);
   if (outsider_sure) votes.sure.push_back(kOutsider);
   const auto sites = mapped(by_site, [](const auto& one) { return one.second; });
-  votes.list = own_scopes_ ? VoterList::weighted(sites, outsider)
-                           : VoterList::plain(votes.list.servers, outsider);
+  votes.list = VoterList::weighted(sites, outsider);
   return votes;
 }
 
@@ -142,7 +128,7 @@ bool Reach::has_majority(const Group& group, SiteIndex site, Scope scope) const 
   const auto inside = [&](size_t i) { return share(site, members_[i].site, scope); };
   if (std::ranges::none_of(group.servers, inside)) return false;
   const Turnout present = turnout(group, layout_, site, scope);
-  if (!own_scopes_ || scope == Scope::cluster) return present.list.is_quorum(present.reached);
+  if (scope == Scope::cluster) return present.list.is_quorum(present.reached);
   const Turnout cluster = turnout(group, layout_, site, Scope::cluster);
   const bool seated = cluster.list.is_quorum(cluster.reached);
   // A voter that has restarted counts again by the cluster, by a majority of others, or if all
@@ -153,7 +139,7 @@ bool Reach::has_majority(const Group& group, SiteIndex site, Scope scope) const 
     return seated ? list.is_quorum(votes.reached)
                   : list.is_quorum(votes.sure) || list.is_full_roll(votes.reached);
   };
-  return enough(present) && std::ranges::all_of(own_scopes_->earlier, [&](const Layout& layout) {
+  return enough(present) && std::ranges::all_of(earlier_, [&](const Layout& layout) {
            return enough(turnout(group, layout, site, scope));
          });
 }

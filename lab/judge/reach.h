@@ -5,7 +5,6 @@
 
 #include <functional>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "protocol/cluster/voter_list.h"
@@ -31,22 +30,17 @@ class Reach {
   using Exchanges = std::function<bool(NodeId, NodeId)>;
   // Each member's scopes, by one roster.
   using Layout = std::map<NodeId, PerScope<ScopeId>>;
-  // From kOwnScopesLevel on.
-  struct OwnScopes {
-    std::vector<Layout> earlier;  // whose voters may have yet to hand over
-    bool needs_permits = false;   // so a scope is steered only where the cluster is
-  };
 
+  // `earlier`: those whose voters may have yet to hand over.
   Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exchanges,
-        std::optional<OwnScopes> own_scopes = std::nullopt);
+        std::vector<Layout> earlier = {});
 
   static PerScope<ScopeId> scopes_of(SiteIndex site, const std::vector<Site>& sites) {
     return {{kClusterScope, sites[site].region, site + 1}};
   }
 
   // Whether enough of the site's servers reach a majority of the voters of their own scope of the
-  // kind `voters`. Without `own_scopes` a majority of the cluster does too, since its steerer pins
-  // every scope.
+  // kind `voters`.
   bool steered(SiteIndex site, Scope voters) const;
   bool steered(const Server& server, Scope voters) const;
   // The same, of those that `host` reaches.
@@ -81,7 +75,7 @@ class Reach {
   std::vector<Server> members_;
   std::vector<Site> sites_;
   Exchanges exchanges_;
-  std::optional<OwnScopes> own_scopes_;
+  std::vector<Layout> earlier_;
   Layout layout_;
   std::vector<bool> linked_, meshed_;
   std::vector<PerScope<std::vector<NodeId>>> steered_;  // by site, and by the kind of voters

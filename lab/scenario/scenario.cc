@@ -172,7 +172,7 @@ std::vector<KnownWidth> read_known_widths(const Table& table) {
   for (const std::string& name : table.texts("too_wide").value_or(std::vector<std::string>{})) {
     if (const auto* found = std::ranges::find(kKnownWidths, name); found != kKnownWidths.end()) {
       kinds.push_back(static_cast<KnownWidth>(found - kKnownWidths.begin()));
-    } else {
+    } else if (std::ranges::count(kMendedWidths, name) == 0) {
       table.reject("too_wide", fmt::format("names no known kind of width; choose from {}",
                                            fmt::join(kKnownWidths, ", ")));
     }
@@ -239,7 +239,6 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
   for (const Table& table : top.tables("limit"))
     scenario.limits.push_back(read_width_limit(table, scenario));
   read_faults(top, scenario);
-  if (has_own_scopes(scenario)) std::erase_if(scenario.expect.too_wide, ends_with_own_scopes);
   size_t servers = 0;
   for (const Site& site : scenario.sites) servers += site.servers;
   scenario.utc = read_utc_plan(top.table("utc"), servers);
@@ -249,8 +248,6 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
 }
 
 }  // namespace
-
-bool has_own_scopes(const Scenario& scenario) { return scenario.settings.has_own_eras(); }
 
 // A site that gives no time asks the servers of other sites, which need not be in its region.
 PerScope<ScopeId> stamped_scopes(const Scenario& scenario, SiteIndex site) {

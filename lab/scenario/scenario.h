@@ -270,8 +270,6 @@ std::optional<ScopeWord> scope_word(const Fault& fault);
 inline std::span<const Scope> scopes_read(const Scenario& scenario) {
   return std::span(kScopes).first(scenario.load.scopes ? kScopes.size() : 1);
 }
-// Whether sites and regions have eras of their own, and so need no permits.
-bool has_own_scopes(const Scenario& scenario);
 // Whether a site starts with enough servers to be believed.
 inline bool gives_time(const Scenario& scenario, SiteIndex site) {
   return scenario.sites[site].servers > 0 && !scenario.sites[site].only_votes;

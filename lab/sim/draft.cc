@@ -36,8 +36,7 @@ std::string regions_text(const Shape& shape, const Shape::Regions& members) {
 // Writes one table of the file at a time, and notes what later ones depend on.
 class Drafter {
  public:
-  Drafter(uint64_t seed, uint32_t feature_level) : seed_(seed), dice_(random_for(seed, "swarm")) {
-    shape_.feature_level = feature_level;
+  explicit Drafter(uint64_t seed) : seed_(seed), dice_(random_for(seed, "swarm")) {
     if (Dice aims(random_for(seed, "juncture")); aims.chance(kAimedShare))
       juncture_ = static_cast<Juncture>(aims.from(0, static_cast<int>(Juncture::restore)));
   }
@@ -63,10 +62,7 @@ class Drafter {
     write_expectations();
     text_ += draw_utc(seed_, shape_, ordeal.healed_s);
     shape_.regions = draw_sites_of_regions(shape_, dice_);
-    // With eras of their own, scopes wait for an operator after a power cut.
-    if (!juncture_ && !draw_site_fault(seed_, shape_, ordeal) &&
-        shape_.feature_level != kOwnScopesLevel)
-      draw_outage(seed_, shape_, ordeal);
+    if (!juncture_ && !draw_site_fault(seed_, shape_, ordeal)) draw_outage(seed_, shape_, ordeal);
     const std::string regions = regions_text(shape_, shape_.regions);
     return {fmt::format("name = \"swarm-{0}\"\nduration_s = {1}\nseed = {0}\nregion = {2}\n{3}",
                         seed_, std::ceil(ordeal.healed_s + kCalmEndSeconds), regions, text_),
@@ -134,7 +130,6 @@ class Drafter {
 
   void write_settings() {
     table("[settings]");
-    key("feature_level", shape_.feature_level);
     const bool awaits_an_era = juncture_ >= Juncture::first_round;
     shape_.oscillator_ppm = awaits_an_era ? 100 : dice_.one_of({100, 100, 100, 20, 500});
     key("oscillator_ppm", shape_.oscillator_ppm);
@@ -289,8 +284,6 @@ std::string draw_regions(const Shape& shape, Dice& dice) {
   return regions_text(shape, draw_sites_of_regions(shape, dice));
 }
 
-Draft draw_scenario(uint64_t seed, uint32_t feature_level) {
-  return Drafter(seed, feature_level).draw();
-}
+Draft draw_scenario(uint64_t seed) { return Drafter(seed).draw(); }
 
 }  // namespace sc::lab

@@ -21,7 +21,7 @@ struct Draft {
   std::string text() const;
 };
 
-Draft draw_scenario(uint64_t seed, uint32_t feature_level = kFoundingLevel);
+Draft draw_scenario(uint64_t seed);
 
 // What the faults need to know of the cluster that they are drawn for.
 struct Shape {
@@ -48,7 +48,6 @@ struct Shape {
   int servers = 0;
   int hosts = 0;
   int oscillator_ppm = 100;
-  uint32_t feature_level = kFoundingLevel;
   bool accident_prone = false;
   size_t name_length = 1;  // sites and regions have names of at least so many letters
   double wall_error_s = 0;
@@ -65,6 +64,8 @@ struct Shape {
 
 // For the operator to see that the cluster waits for a command, and to run it.
 inline constexpr double kOperatorSeconds = 4.5;
+// Added to the calm at the end, this lets a scope that has lost its time resume, and be judged.
+inline constexpr double kResumeSeconds = 12;
 
 struct Ordeal {
   // An episode, in which the fault model allows further faults of the network.
@@ -112,7 +113,8 @@ std::vector<std::string> draw_partial_faults(uint64_t seed, const Shape& shape,
 std::string draw_voters(uint64_t seed, const Shape& shape);
 // At times adds a long fault within one site or on its links to the end of the ordeal, and says so.
 bool draw_site_fault(uint64_t seed, const Shape& shape, Ordeal& ordeal);
-// Likewise a power cut of a site or region, a flapping cut, or a long cut with faults inside it.
+// Likewise a power cut of a site or region, a flapping cut, or a long cut with faults or a new
+// era of the cluster inside it.
 void draw_outage(uint64_t seed, const Shape& shape, Ordeal& ordeal);
 // Adds one to the ordeal, and returns when it is over. Only the `last` may leave servers down.
 double draw_accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last);

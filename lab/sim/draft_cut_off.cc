@@ -27,7 +27,7 @@ class CutOff : Incident {
     }
     if (!liar && dice_.chance(0.5)) change_roster();
     const double ends = !liar && dice_.chance(0.3) ? lose_power() : length_;
-    return conclude(ends + kOperatorSeconds + shape_.short_era_wait());
+    return conclude(ends + kResumeSeconds);
   }
 
  private:
@@ -89,21 +89,18 @@ class CutOff : Incident {
     }
   }
 
-  // Late in the cut the site needs an era of its own, and after the heal it has its ties. Returns
-  // when both the cut and this are over.
+  // The site resumes only after the heal, and its steerer may die during that wait or as it ends.
+  // Returns when both the cut and this are over.
   double lose_power() {
     ordeal_.unlinked = true;
     const double at = length_ + dice_.one_of({-2.5, 4.0});
     const double lasts = dice_.between(0.1, 2);
     add(at, lasts, "kill", aim("site:" + site_.name) + "reboot = true\n");
-    const double vouched = at + lasts + dice_.between(0.5, 5);
-    if (dice_.chance(0.7)) {
-      add(vouched, -1, "recover",
-          fmt::format("scope = \"site:{}\"\nno_host_survived = true\n", site_.name));
-      if (dice_.chance(0.5))
-        add(vouched + dice_.between(0, 1.5), 0.5, "kill", aim("steerer@" + site_.name));
-    }
-    return std::max(length_, vouched + 2);
+    const double back = std::max(length_, at + lasts);
+    if (!dice_.chance(0.35)) return back + 1;
+    const double dies = back + dice_.one_of({dice_.between(0.5, 5), dice_.between(11, 14)});
+    add(dies, 0.5, "kill", aim("steerer@" + site_.name));
+    return dies + 1;
   }
 
   void change_roster() {

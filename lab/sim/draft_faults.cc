@@ -410,7 +410,7 @@ Ordeal draw_faults(const Shape& shape, Dice& dice) {
   for (int left = dice.from(1, 3); left > 0; --left) {
     if (shape.accident_prone && dice.chance(0.7)) {
       ordeal.healed_s = draw_accident(shape, dice, ordeal, begins, left == 1);
-    } else if (shape.feature_level == kOwnScopesLevel && !shape.links.empty() && dice.chance(0.2)) {
+    } else if (!shape.links.empty() && dice.chance(0.2)) {
       ordeal.healed_s = draw_cut_off(shape, dice, ordeal, begins);
     } else if (dice.chance(0.2)) {
       ordeal.healed_s = draw_mishap(shape, dice, ordeal, begins);
@@ -420,11 +420,8 @@ Ordeal draw_faults(const Shape& shape, Dice& dice) {
     begins = ordeal.healed_s + kCalmSeconds;
   }
   // A step that nobody can test may end the era, and the operator acts only once faults are over.
-  // Likewise a scope that steers itself may need an era, if it has lost or changed its servers.
-  const bool scope_lost =
-      shape.feature_level == kOwnScopesLevel && (ordeal.unlinked || ordeal.roster_changed);
-  if (ordeal.stepped_walls || scope_lost)
-    ordeal.healed_s += kOperatorSeconds + shape.short_era_wait();
+  if (ordeal.stepped_walls) ordeal.healed_s += kOperatorSeconds + shape.short_era_wait();
+  if (ordeal.unlinked || ordeal.roster_changed) ordeal.healed_s += kResumeSeconds;
   return ordeal;
 }
 

@@ -12,6 +12,8 @@
 namespace sc::lab {
 namespace {
 
+constexpr double kPermitSeconds = 11;  // which the wait for an era includes
+
 class Outage : Incident {
  public:
   using Incident::Incident;
@@ -33,22 +35,42 @@ class Outage : Incident {
 
   // Hosts that survive it unheard go on reading, so the scope must return in order with them.
   double lose_power() {
-    const double dies = dice_.one_of({0.0, 0.0, 2.0, 12.0});
+    const double dies = dice_.one_of({0.0, 0.0, 2.0, 12.0, 25.0});
     const double off = dice_.one_of({0.1, 1.0, 4.0, 12.0});
     const double back = dies + off;
     if (dies > 0) cut(0, dice_.one_of({dies + 0.05, back + dice_.between(0, 2)}));
     conclude(0);
     const auto [lost, survivors] = machines(dice_.one_of({0.0, 0.5, 0.5}));
-    const double unheard = dice_.between(2, 5);
+    const double unheard = dice_.one_of({dice_.between(2, 5), dice_.between(12, 16)});
     if (!survivors.empty())
       add(dies, off + unheard, "isolate", aim(fmt::format("nodes:{}", fmt::join(survivors, ","))));
-    const bool most_run_on = 2 * servers_inside() < shape_.servers;
     add(dies, off, "kill",
         fmt::format("{}reboot = true\ndisk = \"{}\"\n",
                     aim(fmt::format("nodes:{}", fmt::join(lost, ","))),
-                    most_run_on ? dice_.one_of({"kept", "old", "empty"}) : "kept"));
-    return conclude(back + unheard);
+                    most_are_outside() ? dice_.one_of({"kept", "old", "empty"}) : "kept"));
+    return conclude(back + std::max(unheard, kResumeSeconds + 2));
   }
+
+  // All others lose power, and begin an era without the side, which steers on in the old one. It
+  // may lose power too, just before the heal.
+  double miss_an_era() {
+    const double heals = 3 + shape_.era_wait() + kPermitSeconds + dice_.between(0, 8);
+    cut(0, heals, /*one_way=*/false);
+    conclude(0);
+    const double dies = dice_.between(0, 2);
+    for (const Shape::Site& site : shape_.sites) {
+      if (!inside(site)) add(dies, 1, "kill", aim("site:" + site.name) + "reboot = true\n");
+    }
+    conclude(0);
+    if (dice_.chance(0.5)) {
+      add(heals - dice_.between(0, 1), 1, "kill",
+          aim(fmt::format("nodes:{}", fmt::join(machines(dice_.one_of({0.0, 0.5}))[0], ","))) +
+              "reboot = true\n");
+    }
+    return conclude(heals + 1 + kOperatorSeconds + kResumeSeconds);
+  }
+
+  bool most_are_outside() const { return 2 * servers_inside() < shape_.servers; }
 
   bool others_keep_the_time() const {
     return !ordeal_.unlinked && std::ranges::any_of(shape_.sites, [&](const Shape::Site& site) {
@@ -73,8 +95,9 @@ class Outage : Incident {
     return {site};
   }
 
-  void cut(double at, double lasts) {
-    const bool one_way = dice_.chance(0.2);
+  void cut(double at, double lasts) { cut(at, lasts, dice_.chance(0.2)); }
+
+  void cut(double at, double lasts, bool one_way) {
     for (const Shape::Link& link : shape_.links) {
       const auto ends_in = [&](const std::string& site) { return link.ends_in(site); };
       if (std::ranges::count_if(side_, ends_in) == 1)
@@ -110,7 +133,10 @@ void draw_outage(uint64_t seed, const Shape& shape, Ordeal& ordeal) {
   const double begins = ordeal.healed_s + kCalmBefore;
   const int kind = dice.from(0, 3);
   Outage outage(shape, dice, ordeal, begins);
-  if (kind == 0) {
+  if (shape.waits_are_short() && outage.most_are_outside() && outage.others_keep_the_time() &&
+      dice.chance(0.7)) {
+    ordeal.healed_s = outage.miss_an_era();
+  } else if (kind == 0) {
     ordeal.healed_s = draw_cut_off(shape, dice, ordeal, begins);
   } else if (kind > 1 && outage.others_keep_the_time()) {
     ordeal.healed_s = outage.lose_power();

@@ -17,11 +17,14 @@ namespace sc::lab {
 
 // The grounds on which a read is bound. Each binds all that the last one does, as strictly or more.
 enum class Ground : uint8_t {
-  untouched,   // by a majority of the cluster that no fault has hit at all
-  in_reach,    // by one that faults have only taken routes from
-  own_voters,  // or by such a majority of the scope's own voters
+  untouched,  // by a quorum of the scope's voters that no fault has hit at all
+  in_reach,   // by one that faults have only taken routes from
 };
-inline constexpr std::array kGrounds{Ground::untouched, Ground::in_reach, Ground::own_voters};
+inline constexpr std::array kGrounds{Ground::untouched, Ground::in_reach};
+
+// How long a site or region that has lost its time may refuse reads, once its voters reach each
+// other and the cluster.
+inline constexpr Duration kResumesIn = 15s;
 
 class Leeway {
  public:
@@ -34,9 +37,6 @@ class Leeway {
   void on_strike(size_t number, const Strike& strike);
   void on_settings(const Settings& settings);  // of the newest frame
   void on_new_era();                           // which owes the old one no width
-  // From kOwnScopesLevel on, a site or region has eras and waits of its own.
-  void on_new_era(SiteIndex site, Scope scope);
-  void on_wait(SiteIndex site, Scope scope);
   // At 0, and then every few milliseconds. `waiting`: `status` names a command, or counts down.
   void advance(RunTime now, bool waiting);
 
@@ -55,10 +55,6 @@ class Leeway {
   // How many of its servers a host must hear.
   int needed(SiteIndex site) const { return has(unmasked_, scenario_->sites[site].name) ? 1 : 2; }
   bool quiet() const { return strikes_.empty() && !waits(); }
-  bool own_scopes() const { return own_scopes_; }
-  bool state_lost() const { return trouble_.state_lost; }
-  // Whether a fault of the last 3 s slowed packets, dropped some, or left a site one server.
-  bool half_broken() const;
   // Whether a fault of the last 3 s slowed the packets of one of its servers.
   bool lags(SiteIndex site) const;
   // The sites of two in which a server has lied, in this era.
@@ -78,7 +74,8 @@ class Leeway {
     PerScope<Duration> excess;     // what exception 2 allows now
     PerScope<Duration> inherited;  // and allowed as the trouble began
     Duration way_back{};           // of the time from afar, if it has too few hosts of its own
-    int moves = 0;                 // of its region
+    // When it was last served in each scope in this trouble, and its excess then.
+    PerScope<std::optional<std::pair<RunTime, Duration>>> served;
   };
   struct View {
     std::vector<SiteState> sites;
@@ -86,11 +83,11 @@ class Leeway {
     Reach reach{{}, {}, {}};
   };
   struct OwnScope {
-    bool forgot = false;  // in this trouble, it went unsteered while servers stopped or changed
-    Duration usual{};     // its half-width there, by the network
-    bool waits = false;
-    RunTime waited_at = -kEndOfTime;
-    std::optional<RunTime> renewed_at;  // if its era began in the last 3 s
+    bool forgot = false;    // in this trouble, it went unsteered while servers stopped or changed
+    Duration usual{};       // its half-width there, by the network
+    bool outdated = false;  // the cluster has begun an era, of which it may have yet to hear
+    bool lost = false;      // it may have no span to go on from, and so may refuse reads
+    std::optional<RunTime> returned;  // since when it has had all that it needs to resume
   };
   struct Census {
     int members = 0;
@@ -99,14 +96,13 @@ class Leeway {
 
   const View& view(Ground ground) const { return views_.at(static_cast<size_t>(ground)); }
   View& view(Ground ground) { return views_.at(static_cast<size_t>(ground)); }
-  bool has_own_eras(Scope scope) const { return own_scopes_ && scope != Scope::cluster; }
   const std::vector<NodeSituation>& nodes() const { return situations_.back().first.nodes; }
   bool waits() const { return now_ < waited_at_ + kGrace; }
   bool waits(SiteIndex site, Scope scope) const {
     if (scope == Scope::cluster) return waits();
-    // One that has lost its own state may need the cluster's time, or its seats.
+    // One that has lost its own state may need the cluster's seats.
     const OwnScope& own = own_[site][scope];
-    return own.waits || ((own.forgot || !own_scopes_) && waits());
+    return own.lost || (own.forgot && waits());
   }
   bool gives_time(SiteIndex site) const { return census_[site].members >= needed(site); }
   bool serves(SiteIndex site, Scope scope, Ground ground) const {
@@ -116,27 +112,28 @@ class Leeway {
   bool partly_broken() const;
   double fade() const;                       // the least rate at which an excess must fall
   bool exchanged(NodeId a, NodeId b) const;  // for the last 3 s, over links that no fault has hit
-  void end_old_eras();
   void forget_the_past();
   void note_hits();
   void survey();
   void follow_votes(std::vector<Reach::Server>& members, const std::vector<Reach::Site>& sites);
-  int moves_of_region(SiteIndex site) const;
-  Duration tie_cost(SiteIndex at, Ground ground) const;
   void mark(Strike& strike);
   void note_outage();
   void note_steps_beside_cuts();
   Duration covered_steps(Scope scope, Ground ground) const;
   bool quorum_ran_on(SiteIndex at, Scope scope) const;
   bool ran_on(SiteIndex at, Scope scope) const;
-  Duration with_base_pins(SiteIndex at, Ground ground, Duration by_spans, Duration padding) const;
-  void allow_own(SiteIndex at, Scope scope, Ground ground, bool renewed);
+  bool keeps_spans(SiteIndex at, Scope scope) const;
+  bool hears_the_cluster(SiteIndex at, Scope scope) const;
+  void lose(SiteIndex at, Scope scope);
+  void follow_resume(SiteIndex at, Scope scope);
+  bool may_have_forgotten(SiteIndex at, Scope scope) const;
+  Duration with_base_pins(SiteIndex at, Scope scope, Duration by_spans) const;
+  Duration by_spans(SiteIndex at, Scope scope, Ground ground) const;
   void allow(SiteIndex at, Ground ground, Duration elapsed);
 
   const Scenario* scenario_;
   Duration offset_;
   Duration trip_;
-  bool own_scopes_;
   std::vector<PerScope<OwnScope>> own_;      // by site
   std::map<NodeId, PerScope<bool>> unsure_;  // as in Reach::Server
   std::vector<Reach::Layout> layouts_;       // since the last quiet moment
@@ -144,6 +141,7 @@ class Leeway {
   std::vector<Census> census_;  // by site
   std::vector<std::string> unmasked_;
   std::vector<Region> regions_;
+  std::set<std::string> past_regions_;  // the names that earlier settings had
   // Those of the last 3 s, each with its end once that is known.
   std::deque<std::pair<Situation, std::optional<RunTime>>> situations_;
   std::map<size_t, Strike> strikes_;           // in force, or ended in the last 3 s
@@ -151,10 +149,11 @@ class Leeway {
   bool stale_ = true;                          // any of the above has changed since the survey
   std::set<SiteIndex> disputed_pairs_;
   uint64_t version_ = 0;
-  uint64_t strikes_seen_ = 0;
   RunTime now_{}, faultless_since_{};
   RunTime changed_{};  // when a fault last began or ended
   RunTime waited_at_ = -kEndOfTime;
+  // No fault so far can have lengthened a scope's tether, or cost the cluster its record of that.
+  bool tethers_short_ = true;
   Duration rising_{};  // for how long D may have risen in this era
   struct {             // the latest faults, from one quiet moment to the next
     RunTime since{};
@@ -165,7 +164,6 @@ class Leeway {
     bool old_disks = false;             // some may have missed saves
     bool only_restarts = true;          // of processes, on machines that kept running
     bool vouched = false;               // a `--down-for` reaches back to the first of those
-    bool only_power_cuts = false;       // and the run's first faults, so all tethers were short
     bool roster_changed = false;
     bool hosts_lost = false;  // their clocks, so that their vote may fail or come late
     std::set<NodeId> stopped;

@@ -67,11 +67,6 @@ NetworkLimit::Distance NetworkLimit::distance(NodeId host, Scope scope, Ground g
   return {shared(founded, {}), present};
 }
 
-bool NetworkLimit::has_grown(NodeId host, Ground ground) const {
-  const auto [founded, present] = distance(host, Scope::cluster, ground);
-  return present > founded;
-}
-
 Duration NetworkLimit::derive(NodeId host, Scope scope, Ground ground) const {
   const SiteIndex home = (*nodes_)[host].site;
   const auto [founded, present] = distance(host, scope, ground);

@@ -21,8 +21,6 @@ class NetworkLimit {
   Duration of(NodeId host, Scope scope, Ground ground);
   // By how much the nearest site that serves is further from the host than it was at first.
   Duration detour(NodeId host, Scope scope, Ground ground) const;
-  // Whether the loss of a site or link has lengthened the cluster's geography for the host.
-  bool has_grown(NodeId host, Ground ground) const;
   Duration hop(SiteIndex from, SiteIndex to) const;
 
  private:

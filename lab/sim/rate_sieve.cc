@@ -8,18 +8,23 @@ RateSieve::Track& RateSieve::track_of(const ServedSpan& served) {
   const Timescale& wanted = served.timescale;
   for (Track& track : tracks_) {
     const Timescale& own = track.timescale;
-    if (own.scope == wanted.scope && own.id == wanted.id && own.era.id == wanted.era.id)
+    if (own.scope == wanted.scope && own.id == wanted.id && own.era.id == wanted.era.id &&
+        track.lineage.unbroken_since == served.lineage.unbroken_since &&
+        track.lineage.key() == served.lineage.key())
       return track;
   }
-  return tracks_.emplace_back(
-      Track{.timescale = wanted, .levels = RateLevels(wanted.era, served.at, served.span)});
+  return tracks_.emplace_back(Track{.timescale = wanted,
+                                    .lineage = served.lineage,
+                                    .levels = RateLevels(wanted.era, served.at, served.span)});
 }
 
 void RateSieve::add(const ServedSpan& served) {
   Track& track = track_of(served);
   const double ceiling = track.levels.fast(served.span.latest, served.at);
   const double floor = track.levels.slow(served.span.earliest, served.at);
-  if (ceiling < track.ceiling || floor > track.floor) kept_.push_back(served);
+  const bool renews = served.lineage.expiry > track.lineage.expiry;
+  if (ceiling < track.ceiling || floor > track.floor || renews) kept_.push_back(served);
+  if (renews) track.lineage = served.lineage;
   track.ceiling = std::min(track.ceiling, ceiling);
   track.floor = std::max(track.floor, floor);
 }

@@ -19,6 +19,7 @@ struct ServedSpan {
   RealTime at{};
   Timescale timescale;
   Span span;
+  Lineage lineage;
 };
 
 // Earlier spans and the rate limits confine the time to a corridor. The sieve drops each span that
@@ -34,6 +35,7 @@ class RateSieve {
  private:
   struct Track {
     Timescale timescale;
+    Lineage lineage;  // with the latest expiry
     RateLevels levels;
     double ceiling = std::numeric_limits<double>::infinity();
     double floor = -std::numeric_limits<double>::infinity();

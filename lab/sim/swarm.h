@@ -18,7 +18,6 @@ struct SwarmOptions {
   uint64_t first = 1;
   uint64_t seeds = 100;
   unsigned jobs = 1;
-  uint32_t feature_level = kFoundingLevel;
   std::ostream* log = nullptr;  // gets each failure as it is found, and progress
 };
 
@@ -32,7 +31,7 @@ struct SwarmResult {
 SwarmResult run_swarm(const SwarmOptions& options);
 
 // The scenario of a seed. If it fails, without each fault that the failure doesn't need.
-std::string explain_seed(uint64_t seed, uint32_t feature_level);
+std::string explain_seed(uint64_t seed);
 
 // Whether it is of an answer that was wrong, and not of one that was wide, late or missing.
 bool is_wrong_answer(const std::string& failure);

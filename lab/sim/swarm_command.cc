@@ -21,7 +21,7 @@ struct SwarmArguments {
 
 int swarm(const SwarmArguments& arguments) {
   if (arguments.show) {
-    std::cout << explain_seed(*arguments.show, arguments.options.feature_level);
+    std::cout << explain_seed(*arguments.show);
     return 0;
   }
   const SwarmResult result = run_swarm(arguments.options);
@@ -52,9 +52,8 @@ int swarm(const SwarmArguments& arguments) {
   }
   std::cout << fmt::format("Of {} seeds, {} gave a wrong answer, and {} failed otherwise\n",
                            arguments.options.seeds, wrong, result.failures.size() - wrong);
-  std::cout << fmt::format(
-      "For a failing seed's scenario file: spanclock-lab swarm --feature-level {} --show {}\n",
-      arguments.options.feature_level, result.failures.begin()->first);
+  std::cout << fmt::format("For a failing seed's scenario file: spanclock-lab swarm --show {}\n",
+                           result.failures.begin()->first);
   return 1;
 }
 
@@ -73,9 +72,8 @@ void add_swarm_command(CLI::App& app, int& exit_code) {
       ->capture_default_str();
   command->add_option("--jobs", many->options.jobs, "Seeds at a time; default: one for each core")
       ->check(CLI::Range(1, 512));
-  command->add_option("--feature-level", many->options.feature_level, "That of the clusters")
-      ->check(CLI::Range(kDatedErasLevel, kFeatureLevel))
-      ->capture_default_str();
+  command->add_option("--feature-level", "Changes nothing")
+      ->check(CLI::Range(kDatedErasLevel, kFeatureLevel));
   command
       ->add_option(
           "--show", many->show,

@@ -53,22 +53,9 @@ std::optional<KnownWidth> WidthCheck::defect_behind(const Read& read, Ground gro
   const bool served_at_home = has(sources, home);
   // No defect makes a host wider than an outage of its site's servers would.
   const Bound as_if_down{
-      outer_limit(),
-
-      std::max({bound.extra, leeway_->excess(home, read.scope, Ground::untouched),
-                leeway_->excess(home, read.scope, Ground::in_reach)})};
-  // A node that lost the time of a narrower scope has it again only from that scope's steered
-  // servers.
-  const bool never_told = !read.span && read.scope != Scope::cluster &&
-                          (ground == Ground::own_voters ? leeway_->state_lost() : !served_at_home);
-  if (!keeps(read, as_if_down) && !never_told) return std::nullopt;
-  const KnownWidth cut_off =
-      keeps(read, as_if_down) ? KnownWidth::cut_off_scope : KnownWidth::cut_off_scope_lost;
-  if (ground == Ground::own_voters)
-    return leeway_->own_scopes() ? std::nullopt : std::optional(cut_off);
-  if (read.scope != Scope::cluster && !leeway_->own_scopes() &&
-      network_.has_grown(read.host, ground) && leeway_->half_broken())
-    return cut_off == KnownWidth::cut_off_scope ? KnownWidth::longer_route : cut_off;
+      outer_limit(), std::max({bound.extra, leeway_->excess(home, read.scope, Ground::untouched),
+                               leeway_->excess(home, read.scope, Ground::in_reach)})};
+  if (!keeps(read, as_if_down)) return std::nullopt;
   const auto disputed = [&](SiteIndex site) { return leeway_->disputed_pairs().contains(site); };
   if (disputed(home) || (!served_at_home && std::ranges::any_of(sources, disputed)))
     return KnownWidth::liar_in_a_pair;

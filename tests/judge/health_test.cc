@@ -42,16 +42,15 @@ class Hosts : public testing::Test {
   Situation situation;
 };
 
-TEST_F(Hosts, AScopeThatSteersItselfNeedsItsOwnMajorityAndNoOther) {
-  stop({0, 1, 3, 4});
-  scenario.settings.feature_level = kOwnScopesLevel - 1;
-  EXPECT_EQ(bound(Scope::region), "abcd");
-  scenario.settings.feature_level = kOwnScopesLevel;
-  EXPECT_EQ(bound(Scope::region), "ab");  // over a third of its votes, and any outsider
-  EXPECT_EQ(bound(Scope::site), "cd");    // the outsider of b may be one of those
+TEST_F(Hosts, AScopeNeedsItsOwnQuorumAndNoOther) {
+  stop({0, 1, 3, 4, 7});
+  EXPECT_EQ(bound(Scope::cluster), "abcde");
+  stop({10});
+  EXPECT_EQ(bound(Scope::cluster), "");
+  EXPECT_EQ(bound(Scope::region), "");  // over a third of its votes, but its outsider may be down
+  EXPECT_EQ(bound(Scope::site), "c");
   cut("c", "abd");
-  EXPECT_EQ(bound(Scope::region), "");
-  EXPECT_EQ(bound(Scope::site), "cd");
+  EXPECT_EQ(bound(Scope::site), "c");
 }
 
 TEST_F(Hosts, LosingAMinorityUnbindsNobody) {
@@ -82,12 +81,12 @@ TEST_F(Hosts, OfACutOffSiteAreBoundInItsOwnScope) {
   EXPECT_EQ(bound(Scope::site, /*by_cluster=*/true), "bcd");
 }
 
-TEST_F(Hosts, OfACutOffRegionAreBoundInItWhileMostOfItsServersRun) {
+TEST_F(Hosts, OfACutOffRegionAreBoundInItWhileTwoThirdsOfItsVotesRun) {
   cut("ab", "cde");
-  stop({0, 3, 4});
+  stop({0, 3});
   EXPECT_EQ(bound(Scope::cluster), "");
   EXPECT_EQ(bound(Scope::region), "ab");
-  stop({5});
+  stop({4});
   EXPECT_EQ(bound(Scope::region), "");
 }
 

@@ -322,6 +322,23 @@ TEST_F(Judging, ChecksGrowthAndTheRefusalLimitInEachScope) {
   EXPECT_EQ(report.overwide_reads, 1U);
 }
 
+TEST_F(Judging, AScopesSpanMayLeapOnlyToItsBaseSpanAndOnlyAsALeaseLapses) {
+  const auto both_read = [&](RunTime at, Duration east, Duration west) {
+    read_in(Scope::site, read_of(kEast, at, east));
+    read_in(Scope::site, read_of(kWest, at + 1ms, west));
+  };
+  both_read(1s, 100us, 100us);
+  judge.on_situation(2s, situation);
+  both_read(40s, 100us, 100us);
+  both_read(42s, 700us, 10ms);  // too soon
+  both_read(43s, 100us, 100us);
+  both_read(52s, 3ms, 3ms);
+  both_read(53s, 18ms, 19ms);  // wider than any span from before the fault
+  const Report report = finish();
+  EXPECT_EQ(report.growth_violations, 2U);
+  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("h2 (site scope) went from")));
+}
+
 TEST_F(Judging, FailsAnAnswerInARegionThatNeverWas) {
   read_in(Scope::region, read_of(kEast, 1s, 1ms), "nowhere");
   EXPECT_THAT(finish().failures, ElementsAre(HasSubstr("never had")));

@@ -174,24 +174,15 @@ TEST_F(Lab, HostsAreJudgedAgainAfterARecovery) {
 }
 
 // At this drift bound a scope that nobody steers passes 40 ms in under 3 s.
-TEST_F(Lab, ASiteThatIsCutOffIsBoundInItsOwnScopeAlone) {
-  const std::string scenario =
-      std::string("duration_s = 6\n") + kFastDrift + "feature_level = 3\n" + site("a", 3, 1) +
-      site("b", 4, 1) + link("a", "b", 0.1) + fault(0, "isolate", "target = \"site:a\"") +
-      "[load]\nscopes = true\n[expect]\nsite_headline_half_width_ms = 40\n";
-  ASSERT_EQ(run(scenario + "too_wide = [\"cut-off-scope\"]\n"), 0) << output();
-  EXPECT_GT(figure("/scopes/site/sites/a/series/max/5"), 40);
-  EXPECT_TRUE(report["sites"]["a"]["series"]["max"][5].is_null());
-}
-
 TEST_F(Lab, ASiteThatSteersItselfIsStillReadOnceClusterTimeIsRefused) {
-  ASSERT_EQ(run(std::string("duration_s = 10\n") + kFastDrift +
-                "feature_level = 4\nrefuse_ms = 60\n" + site("a", 3, 1) + site("b", 4, 1) +
-                link("a", "b", 0.1) + fault(0, "isolate", "target = \"site:a\"") +
-                "[load]\nscopes = true\n[expect]\nsite_headline_half_width_ms = 40\n"),
-            0)
+  ASSERT_EQ(
+      run(std::string("duration_s = 10\n") + kFastDrift + "refuse_ms = 60\n" + site("a", 3, 1) +
+          site("b", 4, 1) + link("a", "b", 0.1) + fault(0, "isolate", "target = \"site:a\"") +
+          "[load]\nscopes = true\n[expect]\nsite_headline_half_width_ms = 40\n"),
+      0)
       << output();
   EXPECT_GT(figure("/sites/a/series/max_of_all/9"), 60);
+  EXPECT_TRUE(report["sites"]["a"]["series"]["max"][9].is_null());
 }
 
 // Both hosts are busy enough to wait through a queue, and the run fails if one releases early.

@@ -15,7 +15,7 @@ bool conflict_among(std::vector<ServedSpan> spans) {
   PerScope<RateCheck> checks;
   return std::ranges::any_of(spans, [&](const ServedSpan& one) {
     return checks[one.timescale.scope]
-        .add(one.timescale.era, one.at, one.span, one.node)
+        .add(one.timescale.era, one.at, one.span, one.node, false, one.lineage)
         .has_value();
   });
 }
@@ -32,6 +32,15 @@ ServedSpan draw_span(Random& random, RealTime at) {
           .span = Span{center, center}.padded(random.below(15'000) * 1ns)};
 }
 
+// These leases lapse within the run, and later spans may then part from them.
+ServedSpan draw_with_lease(Random& random, RealTime at) {
+  ServedSpan drawn = draw_span(random, at);
+  if (drawn.timescale.scope == Scope::cluster) return drawn;
+  if (at > 300us) drawn.lineage.unbroken_since = ClusterTime{1h};
+  if (random.below(2) == 0) drawn.lineage.expiry = drawn.span.latest + random.below(100) * 1us;
+  return drawn;
+}
+
 TEST(RateSieve, WhatItKeepsConflictsExactlyIfAllSpansDo) {
   Random random(1);
   size_t conflicts = 0;
@@ -40,7 +49,7 @@ TEST(RateSieve, WhatItKeepsConflictsExactlyIfAllSpansDo) {
     std::array<RateSieve, kLanes> sieves;
     std::vector<ServedSpan> all;
     for (size_t n = 0; n < kSpans; ++n)
-      sieves.at(random.below(kLanes)).add(all.emplace_back(draw_span(random, n * 10us)));
+      sieves.at(random.below(kLanes)).add(all.emplace_back(draw_with_lease(random, n * 10us)));
     std::vector<ServedSpan> kept;
     for (RateSieve& sieve : sieves) sieve.take(kept);
     ASSERT_EQ(conflict_among(kept), conflict_among(all)) << round;

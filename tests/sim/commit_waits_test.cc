@@ -15,12 +15,11 @@ namespace sc::lab {
 namespace {
 
 // With no faults, no coordinates and no favourite, and with a wait for every stamp in each scope.
-Scenario plain(Scenario scenario, uint32_t level) {
+Scenario plain(Scenario scenario) {
   scenario.duration = 5s;
   scenario.faults.clear();
   scenario.expect = {.recovered = 250ms};
   scenario.load = {.stamps_per_s = 500, .commit_wait = 1, .scopes = true};
-  scenario.settings.feature_level = level;
   scenario.settings.places.clear();
   scenario.settings.anchor_sites.clear();
   for (Site& site : scenario.sites) {
@@ -86,8 +85,8 @@ void expect_to_match(const SiteWaits& estimate, const Report& report) {
 }
 
 // Every placement is foretold from the statuses of the first run alone.
-void expect_status_to_foretell(const Scenario& layout, uint32_t level) {
-  const Scenario present = plain(layout, level);
+void expect_status_to_foretell(const Scenario& layout) {
+  const Scenario present = plain(layout);
   ClusterView view{roster_of(present)};
   Scenario settled = present;
   settled.duration = 60s;  // servers take so long to learn their usual round trips
@@ -111,28 +110,27 @@ Scenario from_file(const std::string& name) {
   return load_scenario(fmt::format(SOURCE_DIR "/scenarios/{}.toml", name)).value();
 }
 
-using CommitWaitsOfAFile = testing::TestWithParam<std::tuple<std::string, uint32_t>>;
+using CommitWaitsOfAFile = testing::TestWithParam<std::string>;
 
 TEST_P(CommitWaitsOfAFile, AreForetoldByStatus) {
-  expect_status_to_foretell(from_file(std::get<0>(GetParam())), std::get<1>(GetParam()));
+  expect_status_to_foretell(from_file(GetParam()));
 }
 
-INSTANTIATE_TEST_SUITE_P(AtALevel, CommitWaitsOfAFile,
-                         testing::Values(std::tuple{"harrowgate-jersey", 4},
-                                         std::tuple{"harrowgate-scopes", 3},
-                                         std::tuple{"lopsided", 3}, std::tuple{"cloud", 4}));
+INSTANTIATE_TEST_SUITE_P(Files, CommitWaitsOfAFile,
+                         testing::Values("harrowgate-jersey", "harrowgate-scopes", "lopsided",
+                                         "cloud"));
 
 using CommitWaitsOfADrawnLayout = testing::TestWithParam<uint32_t>;
 
 TEST_P(CommitWaitsOfADrawnLayout, AreForetoldByStatus) {
-  expect_status_to_foretell(drawn_layout(GetParam()), 3 + GetParam() % 2);
+  expect_status_to_foretell(drawn_layout(GetParam()));
 }
 
 // Round trips can't show that a loop of sites is quicker one way, so here none is. They are
 // given as docs/commands.md asks.
 TEST_P(CommitWaitsOfADrawnLayout, AreForetoldByInit) {
   const Scenario layout = drawn_layout(GetParam());
-  Scenario scenario = plain(layout, 4 - GetParam() % 2);
+  Scenario scenario = plain(layout);
   scenario.duration = 12s;  // after its birth, a scope may have to wait out two holds
   scenario.settings.places = layout.settings.places;
   if (scenario.sites.size() > 2) scenario.sites.back().servers = 0;

@@ -15,49 +15,25 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
-using testing::IsEmpty;
 
-class CutOffSite : public testing::Test {
+class LiarInAPair : public testing::Test {
  protected:
-  CutOffSite() {
-    scenario.duration = 60s;
-    scenario.faults[0].lasts = 30s;
-  }
   std::vector<std::string> failures() const { return simulate(scenario).failures; }
 
   Scenario scenario =
-      load_scenario(SOURCE_DIR "/tests/sim/faults/scopes/site-cut-off.toml").value();
+      load_scenario(SOURCE_DIR "/tests/sim/faults/liars/liar-in-a-pair-keeps-its-site-wide.toml")
+          .value();
 };
 
-TEST_F(CutOffSite, FailsTheLimitOfItsOwnScopeUnlessThatIsExpected) {
-  const Report report = simulate(scenario);
-  EXPECT_THAT(report.failures, IsEmpty());
-  EXPECT_THAT(report.notes, Contains(HasSubstr("cut-off-scope")));
-  EXPECT_GT(report.scopes.back().half_width.headline, 5);
-  scenario.expect = {.site_headline_half_width = 5ms};
-  EXPECT_THAT(failures(), ElementsAre(HasSubstr("site_headline_half_width_ms = 5, but")));
+TEST_F(LiarInAPair, FailsUnlessThatIsExpected) {
+  EXPECT_THAT(simulate(scenario).notes, Contains(HasSubstr("liar-in-a-pair")));
+  scenario.expect.too_wide.clear();
+  EXPECT_THAT(failures(), ElementsAre(HasSubstr("known defect liar-in-a-pair")));
 }
 
-TEST_F(CutOffSite, FailsIfItIsExpectedToBeTooWideAndIsNot) {
-  scenario.faults[0].lasts = 5s;
-  EXPECT_THAT(failures(), ElementsAre(HasSubstr("too_wide names cut-off-scope")));
-}
-
-TEST_F(CutOffSite, ExcusesNoOtherSite) {
-  scenario.expect.site_headline_half_width = 50us;
-  EXPECT_THAT(failures(), ElementsAre(HasSubstr("half_width_ms = 0.05, but the run had 0.")));
-}
-
-TEST_F(CutOffSite, ExcusesNoRefusal) {
-  scenario.settings.refuse = 8ms;
-  EXPECT_THAT(failures(), Contains("site_headline_half_width_ms = 5, but the run had inf"));
-}
-
-TEST_F(CutOffSite, IsBoundUnderTheLeewayToo) {
-  scenario.expect = {.max_half_width = 19ms, .leeway = true, .network_limit = true};
-  EXPECT_THAT(failures(), ElementsAre(HasSubstr("known defect cut-off-scope")));
-  scenario.expect.too_wide = {KnownWidth::cut_off_scope};
-  EXPECT_THAT(failures(), IsEmpty());
+TEST_F(LiarInAPair, FailsIfItIsExpectedToBeTooWideAndIsNot) {
+  scenario.faults.clear();
+  EXPECT_THAT(failures(), ElementsAre(HasSubstr("too_wide names liar-in-a-pair")));
 }
 
 // The bystanders reach 4.5 ms.

@@ -40,9 +40,7 @@ Scenario three_sites(const std::string& more) {
 // Tells the leeway of faults, with no product.
 class Leeways : public testing::Test {
  protected:
-  explicit Leeways(uint32_t level = kFoundingLevel)
-      : scenario(three_sites(
-            fmt::format("settings.feature_level = {}\nexpect.max_half_width_ms = 5", level))) {
+  Leeways() : scenario(three_sites("expect.max_half_width_ms = 5")) {
     give_up({});
     run(1s);
   }
@@ -81,10 +79,12 @@ class Leeways : public testing::Test {
     return extra ? to_ms(*extra) : kUnbound;
   }
 
+  double resume_ms() const { return to_ms(leeway.excess(0, Scope::site, Ground::untouched)); }
   double cluster_ms() const { return to_ms(network_allows(scenario, 0, Scope::cluster)); }
 
   const Fault kill{.action = Action::kill};
   const Fault reboot{.action = Action::kill, .reboot = true};
+  const Fault reboot_for_a_while{.action = Action::kill, .lasts = 1s, .reboot = true};
   const Scenario scenario;
   const std::vector<Node> nodes = draw_nodes(scenario);
   Leeway leeway{scenario, kOffset, kTrip};
@@ -92,24 +92,6 @@ class Leeways : public testing::Test {
   std::vector<Strike> strikes;
   RunTime now{};
 };
-
-// The cluster's steerer pins every scope.
-class SharedLeeways : public Leeways {
- protected:
-  SharedLeeways() : Leeways(kOwnScopesLevel - 1) {}
-};
-
-class OwnLeeways : public Leeways {
- protected:
-  OwnLeeways() : Leeways(kOwnScopesLevel) {}
-};
-
-TEST_F(OwnLeeways, ACutOffSiteHasItsSteererInReach) {
-  isolate({0, 1, 2, 9, 10, 11});
-  run(60s);
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), 0);
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::own_voters), kUnbound);
-}
 
 TEST_F(Leeways, AHostWithTwoSteeredServersIsBoundThroughoutAFault) {
   begin(reboot, {0, 3, 6, 7});
@@ -130,18 +112,17 @@ TEST_F(Leeways, AHostOfASiteWithOneRunningServerIsBoundOnlyThroughAnother) {
   EXPECT_EQ(extra_ms(kHostOfB), 0);
 }
 
-TEST_F(SharedLeeways, ACutOffSiteIsBoundByItsOwnVotersWithNoExcess) {
+TEST_F(Leeways, ACutOffSiteIsBoundByItsOwnVotersWithNoExcess) {
   const size_t cut = isolate({0, 1, 2, 9, 10, 11});
   run(60s);
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::own_voters), 0);
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), kUnbound);
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::own_voters), kUnbound);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), 0);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::in_reach), kUnbound);
   give_up({});
   end(cut);
   run(2980ms);
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::own_voters), kUnbound);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::in_reach), kUnbound);
   run(20ms);
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::own_voters), 0);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::cluster, Ground::in_reach), 0);
 }
 
 TEST_F(Leeways, AMajorityThatIsIsolatedWithItsHostsStillBindsThem) {
@@ -152,12 +133,12 @@ TEST_F(Leeways, AMajorityThatIsIsolatedWithItsHostsStillBindsThem) {
   EXPECT_EQ(extra_ms(kHostOfB, Scope::cluster, Ground::in_reach), kUnbound);
 }
 
-TEST_F(SharedLeeways, ACutOffSiteCanNotTestItsOwnFreeze) {
+TEST_F(Leeways, ACutOffSiteCanNotTestItsOwnFreeze) {
   isolate({0, 1, 2, 9, 10, 11});
   suffer({.action = Action::freeze, .lasts = 100ms}, {0, 1, 2}, 100ms);
   run(3s);
-  EXPECT_GT(extra_ms(kHostOfA, Scope::site, Ground::own_voters), 50);
-  EXPECT_LT(extra_ms(kHostOfA, Scope::site, Ground::own_voters), 60);
+  EXPECT_GT(extra_ms(kHostOfA, Scope::site, Ground::in_reach), 50);
+  EXPECT_LT(extra_ms(kHostOfA, Scope::site, Ground::in_reach), 60);
 }
 
 TEST_F(Leeways, AFaultOfAnotherSitesServerExcusesNothing) {
@@ -187,7 +168,7 @@ TEST(NetworkLimit, FollowsTheScopeAndWhatWorksOfTheNetwork) {
   const std::vector<Node> nodes = draw_nodes(scenario);
   Leeway leeway(scenario, kOffset, kTrip);
   NetworkLimit limit(scenario, nodes, leeway);
-  const auto limit_ms = [&](Scope scope) { return to_ms(limit.of(9, scope, Ground::own_voters)); };
+  const auto limit_ms = [&](Scope scope) { return to_ms(limit.of(9, scope, Ground::in_reach)); };
   leeway.on_situation(calm_situation(scenario, nodes));
   leeway.advance(1s, false);
   EXPECT_NEAR(limit_ms(Scope::site), 1, 0.1);
@@ -202,7 +183,7 @@ TEST(NetworkLimit, FollowsTheScopeAndWhatWorksOfTheNetwork) {
   EXPECT_NEAR(limit_ms(Scope::cluster), 4 + 6 + 1, 0.1);
 }
 
-TEST_F(SharedLeeways, OneServerIsEnoughWhereThatIsDeclared) {
+TEST_F(Leeways, OneServerIsEnoughWhereThatIsDeclared) {
   leeway.on_settings({.unmasked_sites = {"a"}});
   begin(kill, {0, 1});
   EXPECT_EQ(extra_ms(kHostOfA), 0);
@@ -248,15 +229,55 @@ TEST_F(Leeways, ARestartOfMostOfAScopesVotersLeavesOnlyTheDrift) {
 TEST_F(Leeways, APowerCutLeavesASiteAFewOfTheWiderScopesWidthsHoweverLongItWas) {
   run(3s);
   suffer({.action = Action::kill, .lasts = 10min, .reboot = true}, {0, 1, 2, 9, 10, 11}, 10min);
-  run(3s);
+  run(15020ms);
   EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 4 * cluster_ms() + 1, 0.01);
+}
+
+TEST_F(Leeways, ASiteThatLostPowerInACutIsBoundFifteenSecondsAfterTheHeal) {
+  run(3s);
+  const size_t cut = isolate({0, 1, 2, 9, 10, 11});
+  suffer({.action = Action::kill, .lasts = 1s, .reboot = true}, {0, 1, 2, 9, 10, 11}, 1s);
+  run(60s);
+  give_up({});
+  end(cut);
+  run(14900ms);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), kUnbound);
+  EXPECT_EQ(extra_ms(kHostOfB, Scope::site), 0);
+  EXPECT_NE(extra_ms(kHostOfA), kUnbound);
+  run(200ms);
+  EXPECT_NE(extra_ms(kHostOfA, Scope::site), kUnbound);
+}
+
+TEST_F(Leeways, LateInACutServersMayRebootForLessThanTheLease) {
+  isolate({0, 1, 2, 9, 10, 11});
+  run(1h);
+  suffer(reboot_for_a_while, {0, 1, 2}, 5s);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site, Ground::in_reach), 8 * 0.35 + 4, 0.01);
+  suffer(reboot_for_a_while, {0, 1, 2}, 11s);
+  run(1min);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), kUnbound);
+}
+
+TEST_F(Leeways, ASiteThatMissesAnEraIsBoundUntilItHearsOfIt) {
+  const size_t cut = isolate({0, 1, 2, 9, 10, 11});
+  run(5s);
+  leeway.on_new_era();
+  run(20s);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), 0);
+  give_up({});
+  end(cut);
+  run(10ms);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), kUnbound);
+  run(15100ms);
+  EXPECT_NE(extra_ms(kHostOfA, Scope::site, Ground::in_reach), kUnbound);
 }
 
 TEST_F(Leeways, APowerCutOfMostServersLeavesThePaddingToo) {
   run(3s);
   suffer({.action = Action::kill, .lasts = 1s, .reboot = true}, {0, 1, 2, 3, 4, 9, 10, 11}, 1s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site) - extra_ms(kHostOfA), cluster_ms() + 2 + 8 * 0.15,
+  EXPECT_NEAR(resume_ms() - extra_ms(kHostOfA), cluster_ms() + 2 + 8 * 0.15,
               0.01);
 }
 
@@ -308,7 +329,7 @@ TEST_F(Leeways, ASiteWithTooFewHostsGetsHalfARoundTripFromOtherSitesAndAWholeFro
   EXPECT_NEAR(extra_ms(kHostOfB), 3 * 0.35, 0.01);
 }
 
-TEST_F(SharedLeeways, ANewRegionMayStartHigherInThatScopeAloneAndCalmTimeAddsNothing) {
+TEST_F(Leeways, ANewRegionMayStartHigherInThatScopeAloneAndCalmTimeAddsNothing) {
   leeway.on_settings({.regions = {{"r", {"a", "b"}}}});
   run(1min);
   suffer({.action = Action::regions}, {}, 0s);
@@ -318,17 +339,17 @@ TEST_F(SharedLeeways, ANewRegionMayStartHigherInThatScopeAloneAndCalmTimeAddsNot
   EXPECT_EQ(extra_ms(kHostOfA), 0);
 }
 
-TEST_F(SharedLeeways, LostFramesRaiseTheOffsetOfScopesThatHaveLostTheirSpans) {
+TEST_F(Leeways, LostFramesRaiseTheOffsetOfScopesThatHaveLostTheirSpans) {
   const std::vector<NodeId> servers{0, 1, 2, 3, 4, 5, 6, 7, 8, kHostOfA};
   suffer(reboot, servers, 0s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site) - extra_ms(kHostOfA), cluster_ms() + 2 + 4 * 0.15,
+  EXPECT_NEAR(resume_ms() - extra_ms(kHostOfA), cluster_ms() + 2 + 4 * 0.15,
               0.01);
   leeway.on_new_era();
   suffer({.action = Action::kill, .disk = DiskFate::init, .reboot = true}, servers, 0s);
   run(3s);
   EXPECT_NEAR(extra_ms(kHostOfB), 3 * 0.35, 0.01);
-  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site) - extra_ms(kHostOfA), cluster_ms() + 125, 0.01);
+  EXPECT_NEAR(resume_ms() - extra_ms(kHostOfA), cluster_ms() + 125, 0.01);
 }
 
 TEST_F(Leeways, AWaitCountsAsAFaultOnlyAfterALoss) {

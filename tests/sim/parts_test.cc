@@ -170,5 +170,47 @@ TEST(RateCheck, CatchesSpansThatKeepOrderButNeedAnImpossibleRate) {
   EXPECT_EQ(after_a_second(-250'085ns, era).value_or(RateCheck::Conflict{}).excess, 100ns);
 }
 
+// A scope's time has strayed 5 ms ahead. Its base span reaches back to where it began.
+class Steps : public testing::Test {
+ protected:
+  static constexpr ClusterTime kStart{1'800'000'000s};
+
+  Steps() {
+    EXPECT_FALSE(check.add(kEra, 0s, {kStart, kStart + 5ms}, 1));
+    EXPECT_FALSE(check.add(kEra, 0s, at(5ms), 1, false, {.expiry = kStart + 10s}));
+  }
+  static Span at(Duration time) { return {kStart + time, kStart + time}; }
+  bool fits(RealTime now, Duration offset, const Lineage& lineage) const {
+    return !RateCheck(check).add(kEra, now, at(now + offset), 2, false, lineage);
+  }
+
+  static constexpr Era kEra{1, 100, 150, 250ms};
+  RateCheck check;
+};
+
+TEST_F(Steps, MustBeDeclaredAboveAllThatWasLeased) {
+  EXPECT_TRUE(fits(12s, 0ms, {kStart + 11s, kStart + 22s}));
+  EXPECT_TRUE(fits(12s, 0ms, {kStart + 11s}));
+  EXPECT_FALSE(fits(12s, 0ms, {.expiry = kStart + 22s}));
+  EXPECT_FALSE(fits(12s, 0ms, {}));
+  EXPECT_FALSE(fits(12s, 0ms, {kStart + 4ms, kStart + 22s}));
+}
+
+TEST_F(Steps, MustWaitForTheLease) {
+  EXPECT_FALSE(fits(9990ms, 0ms, {kStart + 9s, kStart + 20s}));
+  EXPECT_TRUE(fits(9995ms, 0ms, {kStart + 9s, kStart + 20s}));
+  EXPECT_TRUE(fits(5s, 5ms, {kStart + 5s, kStart + 15s})) << "this is no step";
+}
+
+TEST_F(Steps, NeverLeaveABaseSpan) {
+  EXPECT_TRUE(fits(12s, -2900us, {kStart + 11s, kStart + 22s}));
+  EXPECT_FALSE(fits(12s, -3100us, {kStart + 11s, kStart + 22s}));
+}
+
+TEST_F(Steps, LeaveNoWayBack) {
+  EXPECT_FALSE(check.add(kEra, 12s, at(12s), 2, false, {kStart + 11s, kStart + 22s}));
+  EXPECT_FALSE(fits(13s, 5ms, {.expiry = kStart + 23s}));
+}
+
 }  // namespace
 }  // namespace sc::lab

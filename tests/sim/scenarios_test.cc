@@ -85,7 +85,6 @@ struct NearFreeze {
   int frozen = 0;
   int servers = 0;
   int far_servers = 0;
-  int level = 0;
 };
 
 using NearlyAllNearHostsFreeze = testing::TestWithParam<NearFreeze>;
@@ -93,13 +92,11 @@ using NearlyAllNearHostsFreeze = testing::TestWithParam<NearFreeze>;
 // No server can tell which side is wrong. So the sound hosts are challenged too, which the judge
 // holds against the run.
 TEST_P(NearlyAllNearHostsFreeze, AndBothSidesAreCovered) {
-  const auto [near, frozen, servers, far_servers, level] = GetParam();
+  const auto [near, frozen, servers, far_servers] = GetParam();
   std::string targets = "h2";
   for (int host = 3; host < 2 + frozen; ++host) targets += fmt::format(",h{}", host);
-  const auto scenario =
-      parse_scenario(fmt::format(R"(
+  const auto scenario = parse_scenario(fmt::format(R"(
 duration_s = 7
-settings = {{ feature_level = {} }}
 site = [{{ name = "a", servers = {}, hosts = {} }}, {{ name = "b", servers = {}, hosts = {} }}]
 link = [{{ between = ["a", "b"], delay_ms = 20 }}]
 load = {{ stamps_per_s = 200, scopes = true }}
@@ -108,8 +105,8 @@ fault = [
   {{ at_s = 2, do = "kill", target = "all-servers", reboot = true, for_s = 0.5 }},
   {{ at_s = 2.3, do = "jump", target = "nodes:{}", clock = "all", by_ms = -5 }},
 ])",
-                                 level, servers, near + 1, far_servers, near, targets),
-                     "near-freeze.toml");
+                                                   servers, near + 1, far_servers, near, targets),
+                                       "near-freeze.toml");
   ASSERT_TRUE(scenario) << scenario.error();
   const Report report = simulate(*scenario);
   EXPECT_THAT(report.failures, testing::Each(testing::AnyOf(StartsWith("growth_violations"),
@@ -121,11 +118,10 @@ fault = [
 
 INSTANTIATE_TEST_SUITE_P(
     Simulated, NearlyAllNearHostsFreeze,
-    testing::Values(NearFreeze{.near = 7, .frozen = 5, .servers = 3, .level = 3},
-                    NearFreeze{.near = 7, .frozen = 6, .servers = 3, .level = 4},
-                    NearFreeze{.near = 7, .frozen = 5, .servers = 3, .far_servers = 3, .level = 3},
-                    NearFreeze{
-                        .near = 99, .frozen = 85, .servers = 8, .far_servers = 8, .level = 4}));
+    testing::Values(NearFreeze{.near = 7, .frozen = 5, .servers = 3},
+                    NearFreeze{.near = 7, .frozen = 6, .servers = 3},
+                    NearFreeze{.near = 7, .frozen = 5, .servers = 3, .far_servers = 3},
+                    NearFreeze{.near = 99, .frozen = 85, .servers = 8, .far_servers = 8}));
 
 // Three of four near hosts gain 3 ms. The sound one is challenged by the first server to count, and
 // must still dissent at those that count later: at ones that are no anchors, or were down longer.
@@ -136,7 +132,6 @@ TEST(Scenarios, AChallengeDoesNotSilenceTheOneSoundHost) {
            { at_s = 2, do = "kill", target = "nodes:s3,s4,s5", reboot = true, for_s = 3 })"}) {
     auto scenario = parse_scenario(fmt::format(R"(
 duration_s = 12
-settings = {{ feature_level = 4 }}
 site = [{{ name = "a", servers = 5, hosts = 4 }}, {{ name = "b", servers = 0, hosts = 6 }}]
 link = [{{ between = ["a", "b"], delay_ms = 20 }}]
 load = {{ stamps_per_s = 200, scopes = true }}
@@ -159,7 +154,6 @@ TEST(Scenarios, NearHostsThatJumpedAlikeLoseWheneverTheirServersReturn) {
   for (const auto& [hosts, jump, down_s] : {std::tuple{12, kNine, 4}, std::tuple{4, kThree, 2}}) {
     auto scenario = parse_scenario(fmt::format(R"(
 duration_s = {}
-settings = {{ feature_level = 4 }}
 site = [{{ name = "a", servers = 3, hosts = {} }}, {{ name = "b", servers = 3, hosts = {} }}]
 link = [{{ between = ["a", "b"], delay_ms = 8 }}]
 load = {{ stamps_per_s = 200, scopes = true }}
@@ -205,29 +199,23 @@ TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
 }
 
 TEST(Swarm, DrawsOverFourFaultsASeed) {
-  for (const uint32_t level : {kDatedErasLevel, kOwnScopesLevel}) {
-    for (uint64_t first = 1; first <= 400; first += 50) {
-      size_t faults = 0;
-      for (uint64_t seed = first; seed < first + 50; ++seed)
-        faults += draw_scenario(seed, level).faults.size();
-      EXPECT_GT(faults, 200U) << "at level " << level << ", from seed " << first;
-    }
+  for (uint64_t first = 1; first <= 400; first += 50) {
+    size_t faults = 0;
+    for (uint64_t seed = first; seed < first + 50; ++seed)
+      faults += draw_scenario(seed).faults.size();
+    EXPECT_GT(faults, 200U) << "from seed " << first;
   }
 }
 
-using Seeds = testing::TestWithParam<std::tuple<uint32_t, uint64_t>>;
+using Seeds = testing::TestWithParam<uint64_t>;
 
-// By feature level and seed, the start of the one failure that an open bug causes.
-const std::map<std::pair<uint32_t, uint64_t>, std::string_view> kOpenSeeds{
-    // A new cluster's first reads.
-    {{kOwnScopesLevel, 23}, "reads too wide with no fault in force"},
-    {{kOwnScopesLevel, 158}, "reads too wide with no fault in force"},
-};
+// By seed, the start of the one failure that an open bug causes.
+const std::map<uint64_t, std::string_view> kOpenSeeds{};
 
 TEST_P(Seeds, FailOnlyByOpenBugs) {
-  const auto [level, seed] = GetParam();
-  SwarmResult result = run_swarm({.first = seed, .seeds = 1, .feature_level = level});
-  if (const auto open = kOpenSeeds.find({level, seed}); open != kOpenSeeds.end()) {
+  const uint64_t seed = GetParam();
+  SwarmResult result = run_swarm({.first = seed, .seeds = 1});
+  if (const auto open = kOpenSeeds.find(seed); open != kOpenSeeds.end()) {
     EXPECT_THAT(result.failures[seed], ElementsAre(StartsWith(open->second)));
   } else {
     EXPECT_THAT(result.failures, IsEmpty());
@@ -235,19 +223,9 @@ TEST_P(Seeds, FailOnlyByOpenBugs) {
   EXPECT_GT(result.counts["faults"], 0U);
 }
 
-std::string name_of_seed(const testing::TestParamInfo<Seeds::ParamType>& seed) {
-  return fmt::format("level_{}_seed_{}", std::get<0>(seed.param), std::get<1>(seed.param));
-}
-
 // Each seed is a test of its own, because a few take a hundred times as long as the rest.
-INSTANTIATE_TEST_SUITE_P(Swarm, Seeds,
-                         testing::Combine(testing::Values(kDatedErasLevel, kOwnScopesLevel),
-                                          testing::Range<uint64_t>(1, 301)),
-                         name_of_seed);
-INSTANTIATE_TEST_SUITE_P(OwnScopesSwarm, Seeds,
-                         testing::Combine(testing::Values(kOwnScopesLevel),
-                                          testing::Range<uint64_t>(301, 401)),
-                         name_of_seed);
+INSTANTIATE_TEST_SUITE_P(Swarm, Seeds, testing::Range<uint64_t>(1, 401),
+                         [](const auto& seed) { return fmt::format("seed_{}", seed.param); });
 
 }  // namespace
 }  // namespace sc::lab
