@@ -47,7 +47,6 @@ def main(promtool: str, programs: str) -> None:
         texts.append(scrape(steering["status_page"], 'quantile="0.99"'))
         page = cluster.manifest["hosts"][0]["page"]
         texts += [cluster.run("metrics", "--page", path) for path in (page, page + ".missing")]
-        cluster.admin("settings", "set", "--feature-level", "4")
         texts.append(scrape(urls[0], "scope_steered{"))
         with cluster.with_reference():
             texts += [scrape(urls[0], "utc_offset_seconds"), cluster.run("metrics", "--page", page)]

@@ -1,6 +1,7 @@
-"""cuts.py SEED SECONDS FOLDER: at feature level 4, a site is cut off, alone or with its region,
+"""cuts.py SEED SECONDS FOLDER: a site is cut off, alone or with its region,
 harmed in the cut, and healed. It records all that programs are told, and judges that.
-FORGE=width|refusal|era|rivals|utc|window changes the record first, and FORGE_NS=30000000 the
+CUT_S=900 makes each cut last that long, with faults all through it.
+FORGE=width|refusal|era|rivals|utc|window|rate changes the record first, and FORGE_NS=30000000 the
 reads, to show that each check can fail. CHRONYD=PROGRAM adds references for UTC."""
 
 import collections
@@ -11,7 +12,7 @@ import sys
 import threading
 import time
 from time import sleep
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 
 from net import MS, raw, until
 import numpy as np
@@ -19,6 +20,8 @@ from rig import Rig, S
 
 SEED, SECONDS, FOLDER = int(sys.argv[1]), float(sys.argv[2]), sys.argv[3]
 FORGE = os.environ.get("FORGE")
+CUT_S = float(os.environ.get("CUT_S", 0))
+LEASE_S, RESUMES_IN_S = 10, 15
 SCOPES = ["cluster", "site", "r1"]
 R = random.Random(SEED)
 SHAPE = [[3, 2, 2], [3, 2, 5], [4, 2, 3], [3, 3, 3]][SEED % 4]
@@ -29,6 +32,7 @@ os.environ["STREAMS"] = "1"
 bound: list[tuple[int, int, str]] = []  # from, until, scope
 region_splits: list[tuple[int, int]] = []
 reboots: list[tuple[int, str]] = []
+power_cuts: list[int] = []
 story: list[tuple[int, str]] = []
 broken: list[tuple[int, str]] = []
 utc_reads: list[list[int]] = []
@@ -124,23 +128,20 @@ def host_jumps() -> None:
 
 
 def lose_power() -> None:
-    """The wall clocks may come back fast. The operator's word is true."""
+    """The wall clocks may come back fast. The scopes have no time until the cut heals."""
     dead = [node for node in inside if node in w.procs]
     w.off(*dead)
+    power_cuts.append(raw())
     sleep(R.choice([0, 2]))
     by = R.choice([0, 2, 60]) * S
     for node in dead:
         w.jump(node, wall=by * (node not in references))
     w.start(*dead)
     sleep(3)
-    for scope in kept:
-        name = ["--site", "a"] if scope == "site" else ["--region", scope]
-        code = w.admin("recover", "--yes", *name, "--no-host-survived", "--trust-wall-clocks", t=15)
-        story.append((raw(), f"recover {scope}: {code} {w.said[-200:] * bool(code)}"))
 
 
 HARMS: list[Callable[[], None]] = [crash_steerer, pause_steerer, reboot_a_host, replay, lie]
-HARMS += [strand_steerer, reboot_servers, host_jumps, lose_power]
+HARMS += [strand_steerer, reboot_servers, host_jumps]
 
 
 def read_utc() -> None:
@@ -189,6 +190,40 @@ def judge_reads() -> None:
             broken.append((read[2], f"{w.who(read[0])} is out of order in {SCOPES[scope]}"))
 
 
+def judge_rates() -> None:
+    """A narrower scope's time may step after a power cut, where the recorder flags it. Between
+    those, one time within the rate limits must pass through all of its spans."""
+    rows = np.fromfile(w.D / "rows", np.int64).reshape(-1, 8)
+    good = rows[(rows[:, 0] >= 0) & (rows[:, 6] == 0) & (rows[:, 1] > 0)]
+    most = 2.5e-6 * w.ppm * 1.001
+    for scope, identity in np.unique(good[:, [1, 7]], axis=0):
+        reads = good[(good[:, 1] == scope) & (good[:, 7] == identity)]
+        reads = reads[np.argsort(reads[:, 3])]
+        reads[len(reads) // 2 :, 4:6] += S * (FORGE == "rate")
+        for part in filter(len, np.split(reads, np.searchsorted(reads[:, 3], power_cuts))):
+            began, ended, low, high = (part[:, 2:6] - part[0, [2, 2, 4, 4]]).T
+            earlier = np.searchsorted(ended, began) - 1
+            ceiling = np.minimum.accumulate(high - (1 + most) * began)[earlier]
+            floor = np.maximum.accumulate(low - (1 - most) * ended)[earlier]
+            wrong = (low - (1 + most) * ended > ceiling) | (high - (1 - most) * began < floor)
+            for read in part[(earlier >= 0) & wrong][:1]:
+                broken.append((read[2], f"{w.who(read[0])} breaks the rate in {SCOPES[scope]}"))
+
+
+def harms() -> Iterator[Callable[[], None]]:
+    yield from R.sample(HARMS, R.randint(1, 4))
+    while raw() < cut_at + CUT_S * S:
+        yield R.choice([*HARMS, look_at_status])
+    # The site can't get over either of these in a cut.
+    yield from R.choice([[], [lose_a_disk], [lose_power]]) if not CUT_S else [lose_power]
+
+
+def look_at_status() -> None:
+    sleep(10)
+    if "site a" not in (said := w.cli("status", t=10).stdout):
+        broken.append((raw(), f"status doesn't list the site as steered: {said[-900:]}"))
+
+
 def judge_steerers() -> None:
     """Of two steerers' committed frames, one was claimed before the other's probes left."""
     steps: dict[tuple[object, ...], dict[str, int]] = collections.defaultdict(dict)
@@ -212,7 +247,7 @@ def judge_steerers() -> None:
 with Rig(
     SHAPE,
     hosts=[4, 3, 1],
-    flags=["--feature-level", "4", "--region", "r1,a,b"],
+    flags=["--region", "r1,a,b"],
     rtt_ms=1,
     refuse_ms=REFUSE_MS,
     seed=SEED,
@@ -239,16 +274,18 @@ with Rig(
         w.cut(inside)
         cut_at = raw()
         sleep(R.choice([0, 0.3, 2]))
-        # An empty disk can't catch up in a cut, so it is the last harm.
-        for harm in R.sample(HARMS, R.randint(1, 4)) + [lose_a_disk] * (R.random() < 0.4):
+        for harm in harms():
             story.append((raw(), harm.__name__))
             counts["harms"] += 1
             harm()
-            expect_narrow()
+            if harm is not lose_power:
+                expect_narrow()
         story.append((raw(), "heal"))
         counts["cuts"] += 1
         w.heal()
         region_splits += [(cut_at, raw())] * ("r1" not in kept)
+        if harm is lose_power:
+            sleep(RESUMES_IN_S - 3)
         expect_narrow()
         if not until(lambda: all(w.now(host, scope) for host in hosts for scope in SCOPES), 3):
             broken.append((raw(), f"a scope is not back: {w.cli('status').stdout[-900:]}"))
@@ -256,10 +293,17 @@ with Rig(
     over.set()
     online = w.finish()
     judge_reads()
+    judge_rates()
     judge_steerers()
-    for kind in "order commit_wait overwide too_slow too_fast ids watermark".split():
+    for kind in "order commit_wait overwide ids watermark".split():
         broken += [(event["t"], str(event)) for event in w.bad(kind)[:2]]
+    for event in [*w.bad("too_slow"), *w.bad("too_fast")]:
+        if event["scope"] == "cluster" or event["t"] < min(power_cuts, default=raw()):
+            broken.append((event["t"], str(event)))
     for event in w.bad("growth"):
+        if event["scope"] != "cluster" and event["other"] > 3.5e-6 * w.ppm * LEASE_S / 2 * S:
+            counts["lapses"] += 1  # so the host fell back on its base span
+            continue
         if not any(host == event["who"] and abs(event["t"] - at) < S for at, host in reboots):
             broken.append((event["t"], str(event)))
     for host, began, error, miss in utc_reads:

@@ -25,7 +25,7 @@ from rig import Rig, S
 
 seed, seconds, folder = int(sys.argv[1]), float(sys.argv[2]), sys.argv[3]
 R = random.Random(seed)
-ONLY, LEVEL = os.environ.get("ONLY"), os.environ.get("LEVEL")
+ONLY = os.environ.get("ONLY")
 HOLD = float(os.environ.get("HOLD", 3.7))
 MORE, UTC, OLD, CORE, LEAP = map(os.environ.get, ("MORE", "UTC", "OLD", "CORE", "LEAP"))
 STOP, CONT = signal.SIGSTOP, signal.SIGCONT
@@ -56,7 +56,7 @@ with Rig(
     shape,
     hosts=hostn,
     spares=spares,
-    flags=[*words(regions), *["--feature-level", LEVEL] * bool(LEVEL)],
+    flags=words(regions),
     seed=seed,
     keep=folder,
     burst=int(os.environ.get("BURST", 30)),

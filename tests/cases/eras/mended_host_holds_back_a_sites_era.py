@@ -1,6 +1,6 @@
 """Right: once faults end the cluster comes back by itself, and an era waits only while the servers'
 wall clocks are behind most hosts' (docs/guarantees.md).
-Trigger: at feature level 4, one site of three loses power for long enough to need a new era. Four
+Trigger: one site of three loses power for longer than its spans can be read. Four
 of its hosts come back before its servers. A fifth boots after them with its wall clock nine hours
 fast, which is set right 2 s later. No operator acts. refuse_ms is 5, to shorten the waits. In the
 control that clock is right throughout."""
@@ -28,7 +28,7 @@ with World() as w:
 
     signal.alarm(200)
     w.software_clocks()
-    w.init(SERVERS, "--refuse-ms", 5, "--feature-level", 4)
+    w.init(SERVERS, "--refuse-ms", 5)
     w.start(*SERVERS)
     for host in [*EARLY, "late"]:
         w.host(host, "c")
@@ -47,7 +47,7 @@ with World() as w:
     w.host("late", "c")
     time.sleep(2)
     w.jump("late", wall=-FAST)
-    until(lambda: not reads_site("h1"), 0.1, "the site needed no era")
+    until(lambda: not reads_site("h1"), 0.1, "the site had no wait")
     began = time.monotonic()
     if until(lambda: all(map(reads_site, EARLY)), 80):
         verdict(False, f"the site's scope is back after {time.monotonic() - began:.0f} s")

@@ -1,6 +1,6 @@
 """Right: `status` names the host whose file holds an era back, and its remedy works in every scope
 while the servers keep running (docs/runbook.md).
-Trigger: during a power cut at feature level 4, the times in one host's data folder are corrupted to
+Trigger: during a power cut, the times in one host's data folder are corrupted to
 ten years ahead. In the control that file is sound."""
 
 import ctypes
@@ -45,7 +45,7 @@ with World() as w:
 
     signal.alarm(295)
     w.software_clocks()
-    w.init(SITES, "--feature-level", 4)
+    w.init(SITES)
     w.start(*SITES)
     start_hosts(["wild"])
     w.healthy()

@@ -1,12 +1,11 @@
 """No era begins ahead of the date while the wall clocks are right (C59).
 
-Trigger: at feature level 4, a site's machines are paused for longer than a span can be read, and
-the scope's steerer wakes first. The length of the pause, less 2 s, is then saved as the scope's
-lead over the wall clocks, though no stamp ever led them. The scope's next era begins so far ahead
-of the date.
+Trigger: a site's machines are paused for longer than a span can be read, and the scope's steerer
+wakes first. If the length of the pause were saved as the scope's lead over the wall clocks, its
+next era would begin so far ahead of the date.
 
 Settings are the defaults. All clocks move on together in the pause, which stands for one of 1,000
-s. The control is the same at the default feature level."""
+s. In the control the pause is as short as it is."""
 
 import signal
 import sys
@@ -15,9 +14,8 @@ from time import sleep
 
 from net import Net, until, verdict
 
-PAUSE = 1000 * 10**9
-level = "3" if "control" in sys.argv else "4"
-with Net([2], hosts=3, flags=["--feature-level", level], burst=1, remote=False, drift=0) as w:
+PAUSE = 0 if "control" in sys.argv else 1000 * 10**9
+with Net([2], hosts=3, burst=1, remote=False, drift=0) as w:
     w.up()
     steerer = w.status()["scopes"][0].get("steerer")
     everyone = sorted(w.core + w.hosts, key=lambda n: n != steerer)
@@ -36,7 +34,7 @@ with Net([2], hosts=3, flags=["--feature-level", level], burst=1, remote=False, 
         w.admin("recover", "--yes", "--no-host-survived", "--trust-wall-clocks", t=15)
         leads = {
             k: round(
-                (until(lambda: w.now("ha1", k), 15, w.said)[0] - time.time_ns() - pauses * PAUSE)
+                (until(lambda: w.now("ha1", k), 20, w.said)[0] - time.time_ns() - pauses * PAUSE)
                 / 1e9,
                 1,
             )

@@ -1,7 +1,7 @@
 """Right: all that programs use goes on in the scope of a site that is cut off, also once cluster
 time is refused there and its servers have rebooted: reads, ids, commit waits, the queue, remote
 reads, PostgreSQL, a new host, doubtful windows, and what the commands say. Release 0.6.0's agent
-goes on too, for as long as the servers have a seat.
+knows no lease, so its span widens until it is refused.
 Trigger: the site is cut off from the majority. The control has no cut."""
 
 import ctypes
@@ -119,7 +119,7 @@ with World(relayed=True) as world, installed(world) as postgres:
     for thread in world.threads:  # the relay stands for a LAN, which doesn't queue for a core
         os.setpriority(os.PRIO_PROCESS, thread.native_id, -20)
     world.software_clocks()
-    world.init({name: name[0] for name in OUTSIDE + INSIDE}, "--feature-level", 4, "--refuse-ms", 4)
+    world.init({name: name[0] for name in OUTSIDE + INSIDE}, "--refuse-ms", 4)
     world.start(*OUTSIDE, *INSIDE)
     until(lambda: start_host("h") and start_host("old"), 1, "no span")
     world.kill("old")
@@ -129,8 +129,9 @@ with World(relayed=True) as world, installed(world) as postgres:
         world.cut(OUTSIDE, [*INSIDE, "h", "old", "new", "outside"])
     db = postgres("db", host="h").ledger(scope="site")
     until(lambda: control or not succeeds("now"), 30, "cluster time is never refused")
+    until(lambda: control or not world.now("old"), 15)
     began = raw()
-    works = {"0.6.0's agent": narrow("old")}
+    works = {"0.6.0's agent": narrow("old") if control else not world.now("old")}
     for server in INSIDE:
         world.power_off(server)
         world.start(server)

@@ -1,7 +1,7 @@
 """Right: reads, ids, commit waits, the queue, watermarks and remote reads keep their order in every
 scope, before a cut, in it and after it, and the site's own scope comes back after each fault.
-Trigger: the site is cut off. Each of its servers is paused, then all reboot, and then the whole
-site loses power and begins an era on a true word. In the control, only the pauses happen."""
+Trigger: the site is cut off. Each of its servers is paused, then all reboot once the permit has run
+out, and then the whole site loses power. In the control, only the pauses happen."""
 
 import os
 import signal
@@ -13,8 +13,7 @@ from net import Net, until, verdict
 control = sys.argv[1:] == ["control"]
 os.environ["STREAMS"] = "1"
 SERVERS, HOSTS = ["a1", "a2", "a3"], ["ha1", "ha2", "ha3", "ha4"]
-FLAGS = ["--feature-level", "4", "--region", "r1,a,b"]
-WORD = "recover", "--yes", "--site", "a", "--no-host-survived", "--trust-wall-clocks"
+FLAGS = ["--region", "r1,a,b"]
 broken: list[str] = []
 
 
@@ -38,11 +37,11 @@ with Net([3, 4], hosts=[4, 1], flags=FLAGS, burst=10) as net:
         sleep(0.6)
         net.sig(signal.SIGCONT, server)
     if not control:
+        sleep(9)
         reboot(*SERVERS, "ha1")
         expect_time("from the hosts", "site")
         reboot(*SERVERS, *HOSTS)
-        until(lambda: net.admin(*WORD, t=15) == 0, 30)
-        expect_time("after the word", "site")
+        sleep(2)
         net.heal()
     expect_time("at the end", "cluster", "r1", "site")
     counts = net.finish()

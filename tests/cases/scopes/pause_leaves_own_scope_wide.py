@@ -1,9 +1,8 @@
 """After a majority was paused, spans are as narrow as before at once, in each scope, since all
 processes kept running (C38, C7, C6, C57).
 
-Trigger: at feature level 4, with default settings, a site's servers are paused for 35 s, and their
-scope's steerer wakes 40 ms before the next. The control is the same at the default feature
-level."""
+Trigger: with default settings, a site's servers are paused for 35 s, and their
+scope's steerer wakes 40 ms before the next. In the control they are paused for 1 s."""
 
 import signal
 import sys
@@ -11,13 +10,12 @@ from time import sleep
 
 from net import Net, verdict
 
-level = "3" if "control" in sys.argv else "4"
-with Net([3], hosts=3, flags=["--feature-level", level], burst=1, remote=False) as w:
+with Net([3], hosts=3, burst=1, remote=False) as w:
     w.up()
     steerer = w.status()["scopes"][0].get("steerer") or w.last["steerer"]
     before = w.widths("site")["a"]
     w.sig(signal.SIGSTOP, *w.core)
-    sleep(35)
+    sleep(1 if "control" in sys.argv else 35)
     for n in sorted(w.core, key=lambda n: n != steerer):
         w.sig(signal.SIGCONT, n)
         sleep(0.04)

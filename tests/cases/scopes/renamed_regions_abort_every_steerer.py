@@ -1,6 +1,6 @@
 """Right: a cluster outlives any number of reconfigurations (B8, O9), and returns by itself once its
 processes run again (C37).
-Trigger: at feature level 4, some 150 regions end within 18 minutes; here eight are renamed again
+Trigger: some 150 regions end within 18 minutes; here eight are renamed again
 and again. The control sets the same names each time."""
 
 import sys
@@ -17,7 +17,7 @@ def region(turn: int, site: str) -> str:
 
 
 with World() as w:
-    w.init(SERVERS, "--feature-level", 4)
+    w.init(SERVERS)
     w.start(*SERVERS)
     w.host("h", SITES[0])
     w.healthy()

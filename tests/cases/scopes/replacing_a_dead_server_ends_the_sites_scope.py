@@ -1,15 +1,14 @@
 """Right: once faults end, each scope returns by itself, but for the waits that the manual lists
 (C37, spec/scopes.md "What it costs"), and the runbook's steps for replacing a server work (O15).
-Trigger: at feature level 4, one of a site's two servers dies. The operator removes it and then
+Trigger: one of a site's two servers dies. The operator removes it and then
 adds its replacement, in the runbook's order, within seconds. The other server and four hosts had
-the site's time all along. Yet the hosts drop it, and the scope waits 17 minutes for a new era,
-or for a word that all hosts have rebooted. `control` adds the replacement first."""
+the site's time all along.
+`control` adds the replacement first."""
 from time import sleep
 
 from net import Net, sys, until, verdict
 
-flags = ["--feature-level", "3" if "level3" in sys.argv else "4"]
-with Net([2, 3], hosts=[4, 0], spares={"a3": "a"}, burst=1, remote=False, flags=flags) as w:
+with Net([2, 3], hosts=[4, 0], spares={"a3": "a"}, burst=1, remote=False) as w:
     w.up()
     until(lambda: w.widths("site")["a"] < 1, 10, "no narrow site")
     w.kill("a2")

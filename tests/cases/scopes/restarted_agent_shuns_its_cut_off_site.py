@@ -1,4 +1,4 @@
-"""Right: at feature level 4 a site stays narrow in its own scope through a cut of any length, for
+"""Right: a site stays narrow in its own scope through a cut of any length, for
 any host that has reached its servers for 3 s (C7, C57).
 Trigger: a site's servers are cut off from the other servers, and the cluster saves a change
 without them. One agent restarts while it can't reach its own site for 2 s, and so uses another.
@@ -8,7 +8,7 @@ from time import sleep
 
 from net import Net, sys, verdict
 
-with Net([3, 2, 2], hosts=[4, 0, 0], burst=1, remote=False, flags=["--feature-level", "4"]) as w:
+with Net([3, 2, 2], hosts=[4, 0, 0], burst=1, remote=False) as w:
     w.up()
     home = ["a1", "a2", "a3"]
     w.cut(home, [n for n in w.core if n not in home] + ["admin"])

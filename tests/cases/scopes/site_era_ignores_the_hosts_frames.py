@@ -1,7 +1,7 @@
 """Right: an era that begins unattended is above all earlier reads of its scope, whatever the wall
 clocks say, if two hosts ran until the outage and kept their data folders (C4, B1).
-Trigger: at feature level 4, the backup is 2 minutes old at a power cut, and all wall clocks come
-back an hour slow. Site a gets its power back first, and begins an era of its own scope. refuse_ms
+Trigger: the backup is 2 minutes old at a power cut, and all wall clocks come
+back an hour slow. Site a gets its power back 30 s before the other. refuse_ms
 is 3. In the control both sites come back together.
 """
 
@@ -24,14 +24,17 @@ with World() as w:
             page = str(w.shm / f"{h}.page").encode()
             until(lambda: LIB.spanclock_open_scope(page, b"site", ctypes.byref(handle)) == 0, 9)
             w.handles[h + "/site"] = handle
+        if "b" not in sites:
+            until(lambda: any(map(w.now, IN_SITE)), 30)
+            w.start(*[s for s in SITES if SITES[s] == "b"])
         until(lambda: all(map(w.now, IN_SITE)), 150, "no era begins")
 
     def wrong(names: list) -> tuple:
         return disorder([read for read in w.reads if read[4] in names])
 
-    signal.alarm(295)
+    signal.alarm(325)
     w.software_clocks()
-    w.init(SITES, "--refuse-ms", 3, "--feature-level", 4)
+    w.init(SITES, "--refuse-ms", 3)
     power_on("ab")
     founded = until(lambda: w.now("h1"), 20, "no time")[0]
     until(lambda: (w.now("h1") or [0])[0] > founded + 12 * 10**9, 30, "time stands still")

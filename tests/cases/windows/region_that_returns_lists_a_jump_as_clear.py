@@ -1,6 +1,6 @@
 """Right: a host whose clocks all jumped reports, in each scope, a window that its wrong spans
 touch, and `doubtful` lists no wrong span as clear (C28, C71, O39).
-Trigger: at feature level 4, a host's clocks jump back 300 ms in a cut of 3 s, during which its site
+Trigger: a host's clocks jump back 300 ms in a cut of 3 s, during which its site
 is taken out of its region. It syncs and finds the jump. Then the site is put back. The region's
 window is gone, and its wrong spans there lie in a clear time. `control` leaves the region alone."""
 
@@ -9,7 +9,7 @@ from time import sleep
 
 from net import B, MS, Net, sp, sys, until, verdict
 
-flags = ["--feature-level", "3" if "level3" in sys.argv else "4", "--region", "r1,a,b"]
+flags = ["--region", "r1,a,b"]
 with Net([2, 3], hosts=[1, 1], burst=1, remote=False, flags=flags) as w:
 
     def redraw(sites):

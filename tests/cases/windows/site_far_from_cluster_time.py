@@ -1,6 +1,6 @@
 """Right: with the hosts' lists, `order` proves no false order of a site's stamps, however far that
 site's time is from the cluster's, and still proves a true one.
-Trigger: the site loses power while it is cut off, and begins an era by wall clocks that are 3 s
+Trigger: the site loses power while it is cut off, and comes back with wall clocks that are 3 s
 fast. Then all of a host's clocks jump. In the control, the wall clocks are right."""
 
 import json
@@ -30,7 +30,7 @@ def order(first: str, second: str) -> int:
     return cli("order", *files, "--pair", first, second).returncode
 
 
-with Net([3, 4], hosts=[2, 0], flags=["--feature-level", "4"], burst=1, remote=False) as net:
+with Net([3, 4], hosts=[2, 0], burst=1, remote=False) as net:
     site = ["a1", "a2", "a3", *net.hosts]
     net.up()
     net.cut([*site, "admin"])
@@ -38,8 +38,7 @@ with Net([3, 4], hosts=[2, 0], flags=["--feature-level", "4"], burst=1, remote=F
     for node in site:
         net.jump(node, wall=FAST)
     net.start(*site)
-    word = "recover", "--yes", "--site", "a", "--no-host-survived", "--trust-wall-clocks"
-    until(lambda: net.now("ha1", "site") or net.admin(*word, t=15) == 0, 60, "no era")
+    sleep(3)
     net.heal()
     until(lambda: max(net.widths()["a"], net.widths("site")["a"]) < 20, 30, "no spans")
     sleep(1)

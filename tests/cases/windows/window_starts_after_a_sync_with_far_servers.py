@@ -12,7 +12,7 @@ from two_sites import FAR, NEAR, Sites
 from world import World, until, verdict
 
 with World(relayed=True) as world:
-    sites = Sites(world, level=3)
+    sites = Sites(world)
     sites.stamp_wrongly(NEAR + FAR if sys.argv[1:] == ["control"] else NEAR)
     world.jump("jumpy", 1_500_000, 1_500_000)
     time.sleep(2.5)
