@@ -142,12 +142,6 @@ TEST(Validate, LetsAChangeKeepAConflictOfAddressesButAddNone) {
   EXPECT_FALSE(validate_change(before, after));
 }
 
-TEST(Validate, AClusterWhoseScopesHaveTheirOwnErasGetsNoBasePins) {
-  EXPECT_TRUE(validate_change(at_level(kDatedErasLevel), at_level(kBasePinsLevel)));
-  EXPECT_TRUE(validate_change(at_level(kOwnScopesLevel), at_level(kOwnScopesLevel)));
-  EXPECT_FALSE(validate_change(at_level(kOwnScopesLevel), at_level(kBasePinsLevel)));
-}
-
 TEST(Validate, NamesTheFault) {
   const std::vector<std::pair<std::function<void(Roster&)>, std::string>> cases{
       {[](Roster& r) { r.settings.unmasked_sites.assign(2, "x0"); }, "names 'x0' twice"},

@@ -22,6 +22,7 @@ TEST(LargestMessages, AReportKeepsItsLinksToAllAnchors) {
   ProbeReply reply{.unheard = ids(kMostServers)};
   for (Knowledge& known : reply.report.times.all) known.estimates.resize(4);
   for (OscillatorId peer = 1; peer <= kMostRows; ++peer) reply.report.links.push_back({peer});
+  reply.leased.estimates.resize(3);
   reply.report.floors.resize(kMostRows);
   reply.report.detours.resize(kMostDetours);
   const Bytes body = body_of(fullest(reply));
@@ -35,7 +36,7 @@ TEST(LargestMessages, AReportKeepsItsLinksToAllAnchors) {
 
 TEST(LargestMessages, TheOthersAboutTimeFitABody) {
   const auto size_of = [](const TimeMessage& message) { return body_of(fullest(message)).size(); };
-  const Pins pins{std::vector<Pin>(kScopes.size())};
+  const Pins pins{.pins = std::vector<Pin>(kScopes.size()), .leased = {{}}};
   EXPECT_LE(size_of(Probe{.anchors = ids(kMostAnchors), .pins = pins, .rows = ids(kMostRows)}),
             kLargestBody);
   const VoterList all{ids(kMostServers), 1, std::vector<uint16_t>(kMostServers)};
@@ -50,6 +51,7 @@ TEST(LargestMessages, TheOthersAboutTimeFitABody) {
   PollReply reply;
   reply.answers.resize(kScopes.size());
   reply.in_own_eras.resize(kScopes.size());
+  reply.leased.resize(kScopes.size());
   reply.machines.resize(kMostServers);
   EXPECT_LE(size_of(reply), kLargestBody);
 }

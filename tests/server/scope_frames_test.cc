@@ -83,6 +83,14 @@ class Leases : public AnchorReplies {
     for (ProbeReply& reply : all) know(reply, site, around(at + lead, half_width));
     return all;
   }
+  // The time of the first narrow frame, while the anchors' own spans are wide.
+  Duration narrow_from(Duration at) {
+    for (; at < 1min; at += 1s) {
+      EXPECT_TRUE(round(at, with_base(at, 90ms, 100ms), near_permit(at)));
+      if (told_to_first().pins.at(0).span.half_width() < 20ms) break;
+    }
+    return at;
+  }
   std::vector<ProbeReply> with_lease(Duration at, Duration expiry) const {
     auto all = replies(at);
     for (ProbeReply& reply : all) {
@@ -139,17 +147,14 @@ TEST_F(Leases, AResumeWaitsThemOut) {
 
 TEST_F(Leases, TheWaitBeginsAgainWithEachLeasedPin) {
   for (Duration at = 0s; at < 20s; at += 1s)
-    ASSERT_TRUE(round(at, with_base(at, 0ms, 1ms), std::nullopt));
-  EXPECT_GT(resume(20s, 40s).value(), 19s + kLease);
+    ASSERT_TRUE(round(at, with_base(at, 90ms, 100ms), std::nullopt));
+  EXPECT_GT(narrow_from(20s), 19s + kLease);
 }
 
 TEST_F(Leases, FramesGoOnByWideBaseSpansDuringTheWaitAndDoNotPutItOff) {
-  Duration at = 0s;
-  for (; last.timelines.empty() || told_to_first().pins.at(0).span.half_width() > 20ms; at += 1s) {
-    ASSERT_LT(at, 14s);
-    ASSERT_TRUE(round(at, with_base(at, 90ms, 100ms), near_permit(at)));
-  }
+  const Duration at = narrow_from(0s);
   EXPECT_GT(at, kLease);
+  EXPECT_LT(at, 14s);
 }
 
 TEST_F(Leases, ALapsedSpanServesOnlyWhileTheVotersRemember) {
