@@ -86,6 +86,23 @@ TEST_F(OwnScopes, ARestartKeepsASpanThatIsOnlyTheSites) {
   EXPECT_LT(widest(Scope::site), kHealthyWidth);
 }
 
+TEST_F(OwnScopes, AScopeThatGivesUpItsOwnEraKeepsItsSpans) {
+  for (FakeServer& server : home()) server.own_eras[Scope::site] = era(7);
+  reboot_hosts();
+  ASSERT_EQ(era_of(Scope::site), 7);
+  for (FakeServer& server : home()) server.own_roster = roster();
+  change_settings([](Settings& settings) { settings.feature_level = kBasePinsLevel; });
+  for (FakeServer& server : home()) {
+    server.own_roster.reset();
+    EXPECT_LT(widest(Scope::site, 500ms), 1ms);
+    server.own_eras = {};
+    EXPECT_LT(widest(Scope::site, 500ms), 1ms);
+  }
+  EXPECT_LT(widest(Scope::site), kHealthyWidth);
+  EXPECT_EQ(era_of(Scope::site), kEra.id);
+  EXPECT_EQ(total(&AgentCounts::jumps), 0);
+}
+
 TEST_F(OwnScopes, ALowerEraIsTakenOnlyOnceTheLastCanNoLongerBeRead) {
   const auto give = [&](uint64_t id) {
     for (FakeServer& server : home()) server.own_eras[Scope::site] = Era{id, 100, 150, 3ms};

@@ -119,7 +119,8 @@ void World::wake(FakeHost& host) {
 
 // The scopes are far apart, so that a span in the wrong one can't pass.
 ClusterTime World::truth(Scope scope) const {
-  return kStart + static_cast<int>(scope) * 1h + at_rate(now_, cluster_ppm);
+  return kStart + static_cast<int>(scope) * 1h + at_rate(now_, cluster_ppm) +
+         (scope == Scope::site ? site_step : 0ns);
 }
 
 Instant World::instant(const FakeHost& host) const {
@@ -234,6 +235,17 @@ void World::arrive(const Packet& request) {
   at(server.free_at - now_, [this, request, arrived = now_] { answer(request, arrived); });
 }
 
+void World::lease(const FakeServer& server, Scope scope, ScopeTime& time) const {
+  if (scope == Scope::site) time.unbroken_since = server.unbroken_since;
+  if (!server.base_excess) return;
+  Estimate& base = time.estimate.value();
+  const ClusterTime mark =
+      scope == Scope::site ? server.last_mark.value_or(truth(scope)) : truth(scope);
+  time.leased = {{base.as_of, base.span, mark + 500ms}, time.parts, {}, mark + kLease};
+  base.span = base.span.padded(*server.base_excess);
+  if (!server.has_base) time.estimate.reset();
+}
+
 void World::answer(const Packet& request, Duration arrived) {
   FakeServer& server = servers[request.server];
   Service service{server.member.id(),
@@ -256,11 +268,12 @@ void World::answer(const Packet& request, Duration arrived) {
                             {.geography = geography, .takeover = takeover},
                             server.own_eras[scope],
                             /*sure=*/true};
+    if (scope != Scope::cluster) lease(server, scope, service.times[scope]);
   }
   for (const FakeServer& other : servers) {
     if (other.anchor) service.anchors.push_back(other.member.id());
   }
-  service.own_scopes = service.roster->settings.feature_level >= kOwnScopesLevel;
+  service.own_scopes = service.roster->settings.feature_level == kOwnScopesLevel;
   service.wants_handback = server.wants_handback;
   service.outage = server.outage;
   service.unheard = server.unheard;

@@ -36,6 +36,11 @@ struct FakeServer {
   Duration far{};                         // does so too, but as geography
   Duration frames_late{};                 // by so much, though they go on
   std::optional<ClusterTime> last_frame;  // if no more come
+  // While set, it gives leased spans in its region and site, and its base spans are wider by this.
+  std::optional<Duration> base_excess;
+  bool has_base = true;
+  std::optional<ClusterTime> last_mark;  // of its site's frames, if no more come
+  ClusterTime unbroken_since;            // of its site's time
   std::optional<UtcOffset> utc;
   Duration error{};          // of its time
   Duration cluster_error{};  // adds to that in the cluster's scope
@@ -127,6 +132,7 @@ class World {
   double cluster_ppm = 0;
   double servers_ppm = 0;
   double loss = 0;
+  Duration site_step{};                         // by resumes
   Duration send_delay{};                        // between an agent's reading and the departure
   std::function<void(const Packet&)> on_reply;  // as it is sent
 
@@ -136,6 +142,7 @@ class World {
   void send(size_t host, const Outgoing& packet);
   void enqueue(const Packet& request);
   void arrive(const Packet& request);
+  void lease(const FakeServer& server, Scope scope, ScopeTime& time) const;
   void answer(const Packet& request, Duration arrived);
   void report_load();
   void check_span(const FakeHost& host);

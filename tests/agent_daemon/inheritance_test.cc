@@ -44,6 +44,23 @@ TEST(Inheritance, OnlyTheClustersTimeComesFromAnotherSitesPage) {
               testing::ElementsAre(HeldTime{0, kEstimate}, HeldTime{}, HeldTime{}));
 }
 
+TEST(Inheritance, ALeasedSpanComesOnlyWithItsLease) {
+  const DelayedSlot slot = DelayedSlot::of({Baseline{3}, kEra, kEstimate}, {});
+  PageContents left{.notes = encode(AgentNotes{.cluster = kCluster}),
+                    .scopes = {kCluster, {{kClusterScope, 0, kSite}}, {{"", "", "a"}}},
+                    .slots = {{DelayedSlot{}, DelayedSlot{}, slot}}};
+  const HeldLease lease{ClusterTime{9s}, Estimate{LocalTime{1s}, Span{}.padded(5ms)}};
+  left.terms[Scope::site] = {lease, ClusterTime{2s}};
+  const Published got = inherit(left, kCluster, kSite, 0).value().published;
+  EXPECT_EQ(got.times[Scope::site], (HeldTime{kSite, kEstimate, {}, {}, lease, ClusterTime{2s}}));
+  EXPECT_TRUE(got.memory.own_scopes && got.memory.leases);
+
+  left.scope_memory = scope_memory_of({}, got.memory);
+  EXPECT_EQ(left.scope_memory->front(), 0) << "an agent of 0.6.0 would take the slot for its own";
+  left.terms = {};
+  EXPECT_FALSE(inherit(left, kCluster, kSite, 0).value().published.times[Scope::site].estimate);
+}
+
 // A scope whose id changes starts afresh, and its width may then leap.
 TEST(Inheritance, AHostWhoseSiteHasNoServerKeepsItsScopes) {
   const DelayedSlot slot = DelayedSlot::of({Baseline{3}, kEra, kEstimate}, {});

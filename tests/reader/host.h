@@ -64,7 +64,7 @@ class Host {
       // This time runs at the counter's rate, so a span of it is one of delayed time as well.
       delayed[scope].slot = slots[scope];
     }
-    page_.publish(scopes, delayed);
+    page_.publish(scopes, delayed, terms);
   }
   void move_to(const std::string& region, const std::string& site) {
     scopes.ids = {
@@ -74,6 +74,7 @@ class Host {
 
   PageScopes scopes{.cluster = 7};
   PerScope<Duration> leads;
+  PerScope<SlotTerms> terms;
 
   PageWriter& page() { return page_; }
   Clock& clock() { return clock_; }

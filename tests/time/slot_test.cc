@@ -56,6 +56,43 @@ TEST(Slot, WidensHonestlyAndNoFasterUntilItRefuses) {
     }
 }
 
+TEST(Slot, ALeasedOneIsReadUntilJustBeforeItsExpiry) {
+  for (const int sign : {1, -1})
+    for (const Duration half_width : {0ms, 3ms, 200ms}) {
+      Abandoned host(sign);
+      host.slot().estimate.span = host.slot().estimate.span.padded(half_width);
+      const ClusterTime expiry = host.truth() + kLease;
+      const DelayedSlot page = DelayedSlot::of(host.slot(), {}).until(expiry);
+      ClusterTime highest;
+      for (Duration passed{}; passed < 2 * kLease; passed += 1ms, host.node().pass(1ms)) {
+        const SlotRead read = read_slot(page.slot, host.node().read(), 1s, page.held, page.course);
+        if (read.refusal == Refusal::none) highest = read.span.latest;
+      }
+      EXPECT_LE(highest, expiry);
+      EXPECT_GT(highest, expiry - kLeaseNotice / 2);
+      EXPECT_EQ(DelayedSlot::of(host.slot(), {}).until(expiry - kLease).slot.era.refuse, 0ns);
+    }
+}
+
+// The edges of a slot narrow for a while, so those of the last would be the better ones.
+TEST(Slot, LeasedEdgesPassOnlyIntoALeasedSlotWhileTheyAreLive) {
+  Abandoned host(1);
+  const Slot first = host.slot();
+  Slot next = first;
+  next.estimate.as_of += kDelay;
+  next.estimate.span = first.estimate.at(next.estimate.as_of, kEra.rates());
+  const auto passes = [&](Duration lasts, const std::optional<HeldLease>& lease) {
+    SlotChain chain;
+    chain.advance(first, /*doubted=*/false, 0ns, {}, HeldLease{host.truth() + lasts});
+    chain.advance(next, /*doubted=*/false, 0ns, {}, lease);
+    return chain.slot().at(next.estimate.as_of) != DelayedSlot::of(next, {}).slot.estimate.span;
+  };
+  const HeldLease later{host.truth() + 2 * kLease};
+  EXPECT_TRUE(passes(kLease, later));
+  EXPECT_FALSE(passes(kLease, std::nullopt));
+  EXPECT_FALSE(passes(kDelay / 2, later));
+}
+
 TEST(Slot, IsRightOrRefusesAfterAnyJumpOfOneClock) {
   auto jumps = single_jumps();
   for (Duration by = -10us; by < 10us; by += 250ns) jumps.emplace_back(Hand::counter, by);

@@ -64,6 +64,22 @@ TEST_F(Leasing, ButForTheClockReadingsAReplyIsTheResponders) {
   EXPECT_EQ(encode(leased), encode(expected));
 }
 
+TEST_F(Leasing, OnlyHostsThatTakeLeasesAreToldOfOne) {
+  const Bytes of_060 = seal_request({.nonce = 43}, host_keys());
+  ScopeTime& site = service.times[Scope::site] = service.times.cluster();
+  service.utc.emplace();
+  EXPECT_FALSE(answer(lease(), of_060).empty());
+  site.leased = {{kNow.ticks, {kNoon, kNoon}}, {}, {}, kNoon + kLease};
+  EXPECT_TRUE(answer(lease(), of_060).empty());
+  const HostReply got = open_reply(answer(lease(), request, 500us), host_keys()).value();
+  const AnswerLease told = got.times[Scope::site].lease.value();
+  EXPECT_EQ(told.expiry, kNoon + kLease);
+  EXPECT_GT(told.base.value().latest_at_receipt, kNoon + 520us);
+  site.leased.reset();
+  site.unbroken_since = kNoon - 1s;
+  EXPECT_TRUE(answer(lease(), of_060).empty());
+}
+
 TEST_F(Leasing, TheLongestCommonReplyFits) {
   service.times[Scope::region] = service.times[Scope::site] = service.times.cluster();
   service.utc = UtcOffset{ClusterTime{1s}, -3ms, 4ms, true};

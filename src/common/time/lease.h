@@ -4,6 +4,8 @@
 // from them counts only until the scope's time reaches their expiry. So a scope that has lost its
 // history can wait them all out, and start again from the wider time. See spec/leases.md.
 
+#include <optional>
+
 #include "common/time/span.h"
 
 namespace sc {
@@ -23,6 +25,22 @@ struct Leased {
   bool live_at(LocalTime ticks, const Rates& rates) const {
     return is_live(estimate.at(ticks, rates), expiry);
   }
+};
+
+// Hosts give a leased span up this long before its expiry, so that the page has the base span
+// before any read is refused.
+inline constexpr Duration kLeaseNotice = 500ms;
+
+inline bool serves_hosts(const Span& leased, ClusterTime expiry) {
+  return is_live(leased, expiry - kLeaseNotice);
+}
+
+// Goes with a host's span if any edge of that may be leased.
+struct HeldLease {
+  ClusterTime expiry;
+  std::optional<Estimate> base;  // takes that span's place at the end
+
+  bool operator==(const HeldLease&) const = default;
 };
 
 }  // namespace sc

@@ -180,11 +180,17 @@ DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last,
 }
 
 void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised,
-                        const std::optional<Trail>& trail) {
+                        const std::optional<Trail>& trail, const std::optional<HeldLease>& lease) {
   if (const Duration more = raised - std::exchange(raised_, raised); more > 0ns && slot_.held) {
     for (Span* span : {&slot_.slot.estimate.span, &slot_.estimate, &slot_.held->edges})
       span->latest += more;
   }
+  // Leased edges pass only into a leased slot, and only while they are live.
+  if (expiry_) {
+    const auto old = aged_to(undelayed, slot_);
+    if (!lease || !old || !is_live(*old, *expiry_)) slot_ = {};
+  }
+  expiry_ = lease ? std::optional{lease->expiry} : std::nullopt;
   slot_ = DelayedSlot::of(undelayed, doubted ? DelayedSlot{} : slot_, trail);
   for (size_t n = 0; n < kSides.size(); ++n)
     handovers_.at(n) = slot_.held ? handover_of(kSides.at(n), slot_, *slot_.held) : kNever;
@@ -206,6 +212,28 @@ Slot DelayedSlot::undelayed() const {
   Slot plain = slot;
   if (held) plain.estimate.span = estimate;
   return plain;
+}
+
+// From kLater on, reads widen steadily, so a width stands for an age. Whatever else raises a read's
+// upper edge widens it far more than age does.
+DelayedSlot DelayedSlot::until(ClusterTime expiry) const {
+  const LocalTime later = slot.estimate.as_of + kLater;
+  const ClusterTime latest =
+      std::max(at(later).latest, estimate.latest + slot.per_tick.most(kLater));
+  const Duration room = std::min<Duration>(expiry - latest - kReadMargin - kRounding, 1h);
+  DelayedSlot limited = *this;
+  limited.slot.era.refuse = 0ns;
+  if (room < 0ns) return limited;
+  const LocalTime last = later + room - (slot.per_tick.most(room) - room);
+  const Duration width = intersect(at(last), offered_at(last)).half_width();
+  limited.slot.era.refuse = std::clamp(width + kReadMargin - kRounding, 0ns, slot.era.refuse);
+  return limited;
+}
+
+DelayedSlot DelayedSlot::with_base(const Estimate& base) const {
+  Slot other = slot;
+  other.estimate = base;
+  return of(other, {});
 }
 
 Span DelayedSlot::offered_at(LocalTime counter) const {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "common/time/delay.h"
+#include "common/time/lease.h"
 #include "common/time/oscillator.h"
 #include "common/time/span.h"
 #include "common/time/trail.h"
@@ -68,19 +69,27 @@ struct DelayedSlot {
   Span at(LocalTime counter) const;  // without kReadMargin
   // What the agent's estimate alone gives. SlotChain::hand_over may pass its edges on to readers.
   Span offered_at(LocalTime counter) const;
+  // Of a leased slot: with a refusal limit so low that no read outlasts the expiry. Every release
+  // of the library obeys that limit, whatever becomes of the agent.
+  DelayedSlot until(ClusterTime expiry) const;
+  // Likewise: what serves the reads that it refuses.
+  DelayedSlot with_base(const Estimate& base) const;
 };
 
 // The slots of one scope, one after another.
 class SlotChain {
  public:
   SlotChain() = default;
-  explicit SlotChain(const DelayedSlot& left) : slot_(left) {}
+  explicit SlotChain(const DelayedSlot& left, const std::optional<HeldLease>& lease = {})
+      : slot_(left) {
+    if (lease) expiry_ = lease->expiry;
+  }
 
   // `doubted`: the agent has found its own clocks in doubt since the last one.
   // `raised`: the sum of what it has added to the upper edge for steps of the wall clock. Readers
   // were adding the last of that themselves, so their own edges move with it.
   void advance(const Slot& undelayed, bool doubted, Duration raised = 0ns,
-               const std::optional<Trail>& trail = {});
+               const std::optional<Trail>& trail = {}, const std::optional<HeldLease>& lease = {});
   const DelayedSlot& slot() const { return slot_; }
 
   // A slot has room for one narrowing edge on each side. If a sync comes early, the old edge is
@@ -93,6 +102,7 @@ class SlotChain {
   DelayedSlot slot_;
   std::array<LocalTime, 2> handovers_{kNever, kNever};  // of the lower edge and the upper
   Duration raised_{};
+  std::optional<ClusterTime> expiry_;  // if the slot is leased
 };
 
 enum class Refusal : uint8_t {

@@ -80,4 +80,12 @@ inline SlotRead cover_step(SlotRead read, const Slot& slot, const RawReading& no
   return read;
 }
 
+// A whole read, by a counter that may have `lost` so much. `limit` is as for `read_slot`.
+inline SlotRead read_covered(const DelayedSlot& page, const RawReading& now, Duration lost,
+                             Duration limit = kLargestDuration) {
+  limit = std::min(limit, page.slot.era.refuse);
+  const SlotRead read = read_slot(page.slot, now, limit, page.held, page.course);
+  return lost > 0ns ? cover_step(read, page.slot, now, lost, limit) : read;
+}
+
 }  // namespace sc

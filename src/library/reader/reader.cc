@@ -309,9 +309,15 @@ std::optional<Reader::Checked> Reader::read_record(ClockMemory::Version memory,
   if (!findings) return std::nullopt;
   const auto [broken, lost, settled] = *findings;
   if (broken) return Checked{{Refusal::clock_break, {}}, now};
-  const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
-  const SlotRead result = read_slot(slot, now, limit, loaded.more.held, loaded.course());
-  return Checked{lost > 0ns ? cover_step(result, slot, now, lost, limit) : result, now, settled};
+  const Duration limit = limit_.load(std::memory_order_relaxed);
+  SlotRead result = read_covered({slot, loaded.more.held, {}, loaded.course()}, now, lost, limit);
+  if (const auto& terms = loaded.terms;
+      result.refusal == Refusal::too_wide && terms && terms->has_base != 0) {
+    DelayedSlot base = loaded.unlimited().with_base(terms->base);
+    base.slot.baseline = slot.baseline;  // `now` has the markers of that one
+    result = read_covered(base, now, lost, limit);
+  }
+  return Checked{result, now, settled};
 }
 
 int Reader::read_in_full(Span& out, uint64_t& edition) try {
@@ -507,8 +513,8 @@ int Reader::read_utc(UtcSpan& out) {
 
 Duration Reader::limit() const {
   if (fake_) return std::min(limit_.load(), FakeClock::kRefusalLimit);
-  const Look look(*attachment_.load(std::memory_order_acquire)->slot);
-  return std::min(limit_.load(), look.field<Duration>(offsetof(Slot, era.refuse)));
+  const PageView& page = attachment_.load(std::memory_order_acquire)->page;
+  return std::min(limit_.load(), page.refusal_limit(scope()));
 }
 
 bool Reader::look_is_due(Duration coarse_wall) const {

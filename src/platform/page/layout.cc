@@ -6,6 +6,27 @@
 #include "common/wire/codec.h"
 
 namespace sc {
+namespace {
+
+bool in_range(ClusterTime time) {
+  return time >= ClusterTime{-kLargestDuration} && time <= ClusterTime{kLargestDuration};
+}
+
+bool intact(const TermsRecord& record, Slot slot) {
+  slot.era.refuse = record.refuse;
+  slot.estimate = record.base;
+  return record.checksum == checksum_of(record) && in_range(record.unbroken_since) &&
+         in_range(record.expiry) && slot.valid();
+}
+
+SlotTerms terms_in(const TermsRecord& record) {
+  SlotTerms terms{.unbroken_since = record.unbroken_since};
+  if (record.expiry != ClusterTime{})
+    terms.lease = {record.expiry, record.has_base != 0 ? std::optional{record.base} : std::nullopt};
+  return terms;
+}
+
+}  // namespace
 
 uint64_t clock_key_of(const ClockOptions& clock) {
   uint64_t key = 0xcbf29ce484222325;  // FNV-1a
@@ -81,7 +102,39 @@ PageView::Loaded PageView::load(Scope scope) const {
   for (;;) {
     const Twin<SlotRecord>::Look look(slot(scope));
     const SlotCopy found = copy(scope, look);
-    if (look.current()) return {found, look.generation(), intact(found), steps, summit, watched};
+    const Companion<TermsRecord>* place = terms(scope);
+    const TermsRecord record = place != nullptr ? place->load(look.generation()) : TermsRecord{};
+    if (!look.current()) continue;
+    Loaded loaded{found, look.generation(), intact(found), steps, summit, watched};
+    if (loaded.intact && place != nullptr && record.slot_checksum == found.record.checksum) {
+      loaded.intact = intact(record, found.record.slot);
+      loaded.terms = record;
+    }
+    return loaded;
+  }
+}
+
+DelayedSlot PageView::Loaded::unlimited() const {
+  DelayedSlot given = delayed();
+  if (terms) given.slot.era.refuse = terms->refuse;
+  return given;
+}
+
+const Companion<TermsRecord>* PageView::terms(Scope scope) const {
+  if (scope == Scope::cluster || !reaches(offsetof(PageLayout, fourth))) return nullptr;
+  return &file_->at<const PageLayout>()->third.terms.at(static_cast<size_t>(scope) - 1);
+}
+
+Duration PageView::refusal_limit(Scope scope) const {
+  const Companion<TermsRecord>* place = terms(scope);
+  for (;;) {
+    const Twin<SlotRecord>::Look look(slot(scope));
+    const auto word = [&](size_t offset) { return place->word(look.generation(), offset / 8); };
+    const bool has_terms = place != nullptr && word(offsetof(TermsRecord, slot_checksum)) ==
+                                                   look.field(offsetof(SlotRecord, checksum));
+    const auto limit = std::bit_cast<Duration>(has_terms ? word(offsetof(TermsRecord, refuse))
+                                                         : look.field(offsetof(Slot, era.refuse)));
+    if (look.current()) return limit;
   }
 }
 
@@ -103,10 +156,6 @@ tl::expected<Notes, PageFault> PageView::notes() const {
 }
 
 namespace {
-
-bool in_range(ClusterTime time) {
-  return time >= ClusterTime{-kLargestDuration} && time <= ClusterTime{kLargestDuration};
-}
 
 // Empty if it is damaged.
 MarginList list_in(const MarginsRecord::List& record) {
@@ -190,9 +239,11 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
     contents.scopes.names[scope] = named->names[scope].data();
     const Loaded loaded = load(scope);
     const SlotRecord& record = loaded.record;
-    if (loaded.intact && record.scope_key == named->key(scope) &&
-        record.slot.baseline.oscillator == first.slot.baseline.oscillator)
-      contents.slots[scope] = loaded.delayed();
+    if (!loaded.intact || record.scope_key != named->key(scope) ||
+        record.slot.baseline.oscillator != first.slot.baseline.oscillator)
+      continue;
+    contents.slots[scope] = loaded.unlimited();
+    if (loaded.terms) contents.terms[scope] = terms_in(*loaded.terms);
   }
   if (!reaches(offsetof(PageLayout, fourth))) return contents;
   const ThirdPart* third = &file_->at<const PageLayout>()->third;

@@ -40,6 +40,17 @@ struct CourseRecord {
   uint64_t checksum = 0;
 };
 
+// Likewise, for a region or a site: its SlotTerms.
+struct TermsRecord {
+  ClusterTime unbroken_since;
+  Duration refuse{};   // the era's. A leased slot names a lower limit
+  ClusterTime expiry;  // 0: the slot is not leased
+  uint64_t has_base = 0;
+  Estimate base;
+  uint64_t slot_checksum = 0;
+  uint64_t checksum = 0;
+};
+
 struct ScopesRecord {
   using Name = std::array<char, 64>;  // ends in a zero
 
@@ -155,13 +166,12 @@ struct SecondPart {
   uint64_t unused;  // holds the place of a retired field
 };
 
-// From format 5 on, and written only where scopes have their own steerers. The library needs none
-// of it.
+// From format 5 on. The library can do without it.
 struct ThirdPart {
   std::array<Twin<DoubtsRecord>, 2> doubts;  // the region's and the site's
   Twin<ScopeMemoryRecord> memory;
-  std::array<uint8_t, 4096 - 2 * sizeof(Twin<DoubtsRecord>) - sizeof(Twin<ScopeMemoryRecord>) - 8>
-      spare;
+  std::array<Companion<TermsRecord>, 2> terms;  // from format 7 on
+  std::array<uint8_t, 4096 - sizeof doubts - sizeof memory - sizeof terms - 8> spare;
   uint64_t unused;  // format 6 had its `end` here
 };
 
@@ -283,8 +293,14 @@ class PageView {
     std::optional<Duration> wall_steps;  // that it covers, at least
     Summit summit;
     std::optional<LocalTime> steps_watched;  // no later than `wall_steps` was loaded
+    std::optional<TermsRecord> terms;
+
+    // The slot as the agent holds it, which ends at no expiry.
+    DelayedSlot unlimited() const;
   };
   Loaded load(Scope scope) const;
+  // That of the scope's era.
+  Duration refusal_limit(Scope scope) const;
   bool in_memory() const { return file_->in_memory(); }
   bool counter_is_cycles() const {
     return file_->at<const PageLayout>()->second.counter_is_cycles.load(
@@ -309,6 +325,7 @@ class PageView {
  private:
   // Whether the page reaches that far. It doesn't if the last agent was of an earlier format.
   bool reaches(size_t offset) const;
+  const Companion<TermsRecord>* terms(Scope scope) const;  // null if the page has no such place
   std::optional<PerScope<MarginList>> margins(uint64_t cluster) const;
 
   std::shared_ptr<const Mapping> file_;

@@ -133,6 +133,14 @@ DoubtsRecord record_of(uint64_t owner, const DoubtList& doubts) {
   return record;
 }
 
+TermsRecord record_of(const SlotTerms& terms, const Era& era, const SlotRecord& slot) {
+  const auto [expiry, base] = terms.lease.value_or(HeldLease{});
+  TermsRecord record{terms.unbroken_since,      era.refuse,   expiry, base ? 1U : 0U,
+                     base.value_or(Estimate{}), slot.checksum};
+  record.checksum = checksum_of(record);
+  return record;
+}
+
 }  // namespace
 
 std::string page_path(const std::string& path) {
@@ -203,7 +211,8 @@ Result<> PageWriter::name_clock(const ClockOptions& clock, const PageWriter* for
   return {};
 }
 
-void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots) {
+void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots,
+                         const PerScope<SlotTerms>& terms) {
   check(clock_key_ != 0, "the clock is named before a slot is published");
   ScopesRecord named{scopes.cluster, scopes.ids};
   for (const Scope scope : kScopes)
@@ -217,7 +226,9 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& 
   file_->at<PageLayout>()->second.counter_is_cycles.store(counter_is_cycles() ? 1 : 0,
                                                           std::memory_order_relaxed);
   for (const Scope scope : kScopes) {
-    const auto& [slot, held, estimate, course] = slots[scope];
+    const auto& lease = terms[scope].lease;
+    const auto [slot, held, estimate, course] =
+        lease ? slots[scope].until(lease->expiry) : slots[scope];
     check(held || slot.era.id == 0, "a slot with a span has both parts");
     SlotRecord record{slot, clock_key_, named.key(scope)};
     if (late_vmclock_) record.slot.baseline.reading.markers.vm = 0;
@@ -229,6 +240,11 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& 
     Twin<SlotRecord>& place = *file_->at<Twin<SlotRecord>>(kSlotOffsets[scope]);
     file_->at<PageLayout>()->second.held[scope].store(place.next_generation(), more);
     file_->at<PageLayout>()->second.courses[scope].store(place.next_generation(), further);
+    if (scope != Scope::cluster) {
+      file_->at<PageLayout>()
+          ->third.terms.at(static_cast<size_t>(scope) - 1)
+          .store(place.next_generation(), record_of(terms[scope], slots[scope].slot.era, record));
+    }
     place.store(record);
   }
   // After the slots, so that no marker vouches for a slot from before it.

@@ -43,6 +43,12 @@ struct PageScopes {
   bool operator==(const PageScopes&) const = default;
 };
 
+// Goes with the slot of a region or a site.
+struct SlotTerms {
+  std::optional<HeldLease> lease;
+  ClusterTime unbroken_since;  // the scope's time has made no step since
+};
+
 struct PageContents {
   Slot slot;  // the cluster's
   ClockOptions clock;
@@ -50,9 +56,10 @@ struct PageContents {
   PageMemory memory{};
   std::optional<Duration> wall_steps;  // the sum of those that the slots cover
   PageScopes scopes;
-  PerScope<DelayedSlot> slots;
-  std::optional<UtcOffset> utc;  // of the cluster's slot
-  PerScope<DoubtList> doubts;    // each may lack its slot's own window
+  PerScope<DelayedSlot> slots;               // with their eras' own refusal limits
+  PerScope<std::optional<SlotTerms>> terms;  // absent if the agent is from before format 7
+  std::optional<UtcOffset> utc;              // of the cluster's slot
+  PerScope<DoubtList> doubts;                // each may lack its slot's own window
   std::optional<ScopeMemory> scope_memory;
   std::optional<LocalTime> watched;             // see PageWriter::publish_watch
   std::optional<PerScope<MarginList>> margins;  // absent if the agent is from before format 7
@@ -94,7 +101,8 @@ class PageWriter {
   bool vmclock_is_late() const { return late_vmclock_; }
   // A few stores, and once a second a look at the clock source. Publish again whenever the
   // oscillator changes.
-  void publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots);
+  void publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots,
+               const PerScope<SlotTerms>& terms = {});
   // Before the first slots, and before those whose doubtful window replaces another.
   void publish_doubts(uint64_t cluster, const DoubtList& doubts);
   // Likewise for a region or a site. Tools use these once there is a ScopeMemory.

@@ -22,6 +22,7 @@ typedef __u16 SC_ANYWHERE Packed16;
 
 // Places in a packet, in bytes.
 enum { kChannelAt = 1, kClusterAt = 2, kGenerationAt = 10, kHostKeyAt = 14, kAgeAt = 30 };
+enum { kNonceAt = 22, kResumesMarkAt = 145 };
 enum { kRequestChannel = 1 };
 
 // SipHash-2-4 with 128 bits of output, after Aumasson and Bernstein's paper.
@@ -124,6 +125,11 @@ SC_INLINE int is_of_old_agent(const __u8* request, const __u8* end) {
   return byte_at(request, at, end) <= kLaterOfOldAgent;
 }
 
+// As `HostRequest::takes_leases` and `HostReply::packed_resumes`.
+SC_INLINE int can_read_reply(const struct Lease* lease, const __u8* request) {
+  return request[kNonceAt] % 2 == 0 || ((const __u8*)lease->reply)[kResumesMarkAt] < 0x80;
+}
+
 SC_INLINE int lease_covers(const struct Lease* lease, __u64 now_ns) {
   return now_ns >= lease->after_ns && now_ns - lease->before_ns < kLeaseNs;
 }
@@ -143,7 +149,7 @@ SC_INLINE __u64 age_at(const struct Lease* lease, __u64 now_ns) {
 // whether it is now the reply; otherwise it is unchanged.
 SC_INLINE int reply_under(const struct Lease* lease, __u64 now_ns, __u8* packet) {
   struct Tag key = {0, 0};
-  if (!has_pass(lease, packet, &key)) return 0;
+  if (!can_read_reply(lease, packet) || !has_pass(lease, packet, &key)) return 0;
   const __u8* reply = (const __u8*)lease->reply;
   Packed64* words = (Packed64*)packet;
   packet[kChannelAt] = reply[kChannelAt];

@@ -12,12 +12,15 @@ struct ScopeNotes {
   Untested* untested;
 
   void fields(auto& visit) {
-    visit(memory->own_scopes, memory->home_servers.site);
+    // To an agent of 0.6.0, a leased slot is of another era. Told of no such eras, it leaves it.
+    bool own_eras = memory->own_eras();  // NOLINT(misc-const-correctness): a visitor may write
+    visit(own_eras, memory->home_servers.site);
     for (const Scope scope : {Scope::region, Scope::site}) {
       visit(report->doubt_in(scope), report->doubt_in(scope).opposite, untested->eras[scope],
             untested->era_outlived[scope], untested->since[scope]);
     }
-    visit(later(memory->home_servers.region));
+    visit(later(memory->home_servers.region, memory->leases));
+    memory->own_scopes = own_eras || memory->leases;
   }
 };
 
@@ -87,7 +90,10 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
     untested.since[scope] = in_scope({1, untested.since.cluster(), {}}, scope).from;
   }
   if (left.scope_memory) Decoder{*left.scope_memory}(ScopeNotes{&report, &memory, &untested});
-  memory.own_scopes &= shows_own_scopes(left, memory);
+  // The notes are written after the slots.
+  memory.leases |=
+      std::ranges::any_of(left.terms.all, [](const auto& terms) { return terms && terms->lease; });
+  memory.own_scopes = memory.leases || (memory.own_scopes && shows_own_scopes(left, memory));
   if (report.untested) inheritance.untested = report.untested = untested;
   inheritance.published.wall_steps = left.wall_steps;
   // By name, since a site with no server has no id on the page.
@@ -101,6 +107,12 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
     inheritance.books[scope] = book_in(left, scope, report, boot);
     inheritance.open_doubts[scope] = open_doubt(slot.doubtful, report.doubt_in(scope));
     if (slot.era.id == 0 || (slot.era != left.slot.era && !memory.own_scopes)) continue;
+    if (const auto& terms = left.terms[scope]) {
+      time.lease = terms->lease;
+      time.unbroken_since = terms->unbroken_since;
+    } else if (memory.leases && scope != Scope::cluster) {
+      continue;  // it may be leased
+    }
     if (slot.era != left.slot.era) inheritance.published.own_eras[scope] = slot.era;
     time.estimate = slot.estimate;
     inheritance.slots[scope] = left.slots[scope];

@@ -28,6 +28,18 @@ struct KeptSpan {
   Estimate matched;                     // the last news that came close to both edges
   uint8_t sliding_rounds = 0;           // left, in which it slides toward the news
   std::optional<Trail> trail;           // that came with the last news
+  std::optional<HeldLease> lease;       // of `held`. The two spans from before are base spans
+  // The last leased span, until news has come that could show it wrong. It narrows nothing.
+  std::optional<Estimate> lapsed;
+  ClusterTime lapsed_expiry;
+
+  const std::optional<Estimate>& base() const { return lease ? lease->base : held; }
+  // When `lapse` is due, or kNever.
+  LocalTime lease_end() const;
+  // Goes back to the base span, if the leased one no longer serves. True if it did.
+  bool lapse(LocalTime now, const Rates& rates);
+  // One answer renews only the leased span.
+  bool base_is_old() const;
 
   // The second best of a round's answers. True if the span gave way to it, as it does
   // `on_probation`.
@@ -48,6 +60,8 @@ struct KeptSpan {
 
  private:
   void hold(const Estimate& result, const PackedParts& parts, const Rates& rates);
+  void renew_base(const std::optional<Estimate>& news, bool on_probation, const Rates& rates);
+  void end_lease();
 };
 
 }  // namespace sc

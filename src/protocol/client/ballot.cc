@@ -34,6 +34,13 @@ bool apart(const std::optional<Estimate>& a, const std::optional<Estimate>& b, c
   return a && b && narrowed(*a, *b, rates).span.crossed();
 }
 
+void ScopeNews::end_lease() {
+  const std::optional<Estimate> rest = base();
+  if (time && rest) prompt += rest->span.half_width() - time->span.half_width();
+  time = rest;
+  lease.reset();
+}
+
 Edition Edition::of(const HostReply& reply, const Directory& directory) {
   return {.site = directory.site,
           .roster_version = reply.roster_version,
@@ -96,11 +103,11 @@ bool Ballot::disproves_floor(Voter& voter, const HostReply& reply, LocalTime rec
 
 uint64_t Ballot::ask(VoterId who, LocalTime now, uint64_t random) {
   if (Voter* voter = find_in(voters_, who, &Voter::who)) {
-    voter->nonce = random | 1;
+    voter->nonce = nonce_from(random);
     voter->sent = now;
     voter->asked = true;
   }
-  return random | 1;
+  return nonce_from(random);
 }
 
 std::optional<VoterId> Ballot::awaiting(uint64_t nonce) const {
@@ -202,29 +209,55 @@ void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received
   if (!beats_floor(flight, floor, kReadFloorTolerance)) receipt.floor = floor;
   Vote vote{.who = voter.who, .blank = true};
   for (const Scope scope : kScopes) {
-    const auto& [id, answer, parts, own_era] = reply.times[scope];
+    const auto& [id, answer, parts, own_era, lease, unbroken_since] = reply.times[scope];
     // A reply to an earlier read may have left before this one began.
     if (!reply.gives(scope) || id != scopes_[scope] ||
         (reading_ && (scope != reading_ || !voter.asked)))
       continue;
-    const Estimate time =
-        reading_ ? Estimate{.span = remote_vote(answer, reply.era_of(scope), reply)}
-                 : learn(answer, voter.sent, received, receipt.floor.value_or(0ns), rates);
+    const auto learned = [&](const Answer& told) {
+      return learn(told, voter.sent, received, receipt.floor.value_or(0ns), rates);
+    };
+    // A sound server's answer was live during the remote read, and so is itself such a read.
+    const Estimate time = reading_
+                              ? Estimate{.span = remote_vote(answer, reply.era_of(scope), reply)}
+                              : learned(answer);
     if (!reading_ && time.span.crossed()) return;
-    vote.news[scope] = {time, time.span.half_width(), parts};
+    vote.news[scope] = {time, time.span.half_width(), parts, {}, unbroken_since};
+    if (lease && !reading_) {
+      vote.news[scope].lease = {lease->expiry,
+                                lease->base ? std::optional{learned(*lease->base)} : std::nullopt};
+    }
     vote.trails[scope] = reply.trails[scope];
     vote.blank = false;
   }
   votes_.reserve(votes_.size() + 1);  // no more, since one process may hold a million agents
   votes_.push_back(vote);
+  if (trust_.memory().leases) end_lapsed_votes();
+}
+
+// So all leased votes are live at one instant, the latest of any vote, and are of one time.
+void Ballot::end_lapsed_votes() {
+  LocalTime last = LocalTime::min();
+  for (const Vote& vote : votes_) {
+    for (const ScopeNews& news : vote.news.all)
+      last = news.time ? std::max(last, news.time->as_of) : last;
+  }
+  for (Vote& vote : votes_) {
+    for (const Scope scope : kScopes) {
+      if (!vote.news[scope].lapsed(last, trust_.rates())) continue;
+      vote.news[scope].end_lease();
+      vote.trails[scope] = {};
+    }
+  }
 }
 
 const News& Ballot::allow_for_lateness(VoterId who, Duration padding, Duration slack) {
   Vote* vote = find_in(votes_, who, &Vote::who);
   check(vote != nullptr && padding >= 0ns, "only a vote can be widened");
-  for (auto& [time, prompt, parts] : vote->news.all) {
+  for (auto& [time, prompt, parts, lease, unbroken_since] : vote->news.all) {
     if (!time) continue;
     time->span.latest += padding;
+    if (lease && lease->base) lease->base->span.latest += padding;
     prompt = time->span.half_width() - slack;
   }
   return vote->news;
@@ -274,30 +307,54 @@ Span Ballot::read(const Agreed& result) const {
   return delayed({earliest, latest}, trust_.rates()).padded(kReadMargin);
 }
 
-std::optional<Agreed> Ballot::result(SiteId site) const {
-  auto cast = votes(site);
-  const auto count = std::ranges::distance(cast);
-  if (std::cmp_less(count, edition(site).sources_needed())) return std::nullopt;
-  if (reading_ && count == 1 && !trust_.believes_one()) return std::nullopt;
-  News second;
-  for (const Scope scope : kScopes) {
+ScopeNews Ballot::count(SiteId site, Scope scope, size_t needed) const {
+  const Rates& rates = trust_.rates();
+  ScopeNews second;
+  LocalTime last = LocalTime::min();
+  for (const Vote& vote : votes(site)) {
+    const ScopeNews& news = vote.news[scope];
+    if (!news.time) continue;
+    if (last == LocalTime::min() || news.prompt < second.prompt) {
+      second.prompt = news.prompt;
+      second.parts = news.parts;
+    }
+    if (news.lease && (!second.lease || news.lease->expiry > second.lease->expiry))
+      second.lease = {news.lease->expiry};
+    last = std::max(last, news.time->as_of);
+  }
+  const auto second_best = [&](auto form) {
     std::array<Estimate, 2 * kListedServers> times;  // those listed, and those that stayed
     size_t filled = 0;
-    LocalTime last = LocalTime::min();
-    for (const Vote& vote : cast) {
-      const auto& [time, prompt, parts] = vote.news[scope];
-      if (!time) continue;
-      if (filled == 0 || prompt < second[scope].prompt) second[scope] = {{}, prompt, parts};
-      times.at(filled++) = *time;
-      last = std::max(last, time->as_of);
+    for (const Vote& vote : votes(site)) {
+      if (const auto& time = std::invoke(form, vote.news[scope])) times.at(filled++) = *time;
     }
-    second[scope].time =
-        borne_out({times.data(), filled}, count == 1 ? 1 : 2, last, trust_.rates());
+    return borne_out({times.data(), filled}, needed, last, rates);
+  };
+  second.time = second_best(&ScopeNews::time);
+  if (!second.time) return {};
+  if (second.lease) second.lease->base = second_best(&ScopeNews::base);
+  for (const Vote& vote : votes(site)) {
+    const ScopeNews& news = vote.news[scope];
+    if (news.unbroken_since > second.unbroken_since && !apart(news.time, second.time, rates))
+      second.unbroken_since = news.unbroken_since;
   }
-  Agreed agreed{second};
+  return second;
+}
+
+std::optional<Agreed> Ballot::result(SiteId site) const {
+  const auto cast = std::ranges::distance(votes(site));
+  if (std::cmp_less(cast, edition(site).sources_needed())) return std::nullopt;
+  if (reading_ && cast == 1 && !trust_.believes_one()) return std::nullopt;
+  const size_t needed = cast == 1 ? 1 : 2;
+  Agreed agreed{News{}};
   for (const Scope scope : kScopes) {
-    if (const auto& time = second[scope].time; time && !reading_)
-      agreed.trails_[scope] = trail(site, scope, count == 1 ? 1 : 2, time->as_of);
+    ScopeNews& second = agreed.news_[scope] = count(site, scope, needed);
+    if (!second.time || reading_) continue;
+    if (second.lapsed(second.time->as_of, trust_.rates())) {
+      second.end_lease();
+    } else {
+      agreed.trails_[scope] = trail(site, scope, needed, second.time->as_of);
+    }
   }
   return agreed;
 }
@@ -355,15 +412,16 @@ Agreed Ballot::second(VoterId who, Scope scope, const Estimate& held) {
   use(who.site);
   News news;
   if (const Vote* own = vote(who)) news[scope] = own->news[scope];
+  if (auto& lease = news[scope].lease) lease->base.reset();  // it is one server's word
   if (auto& time = news[scope].time)
     time = edges_[scope].add(who.server, *time, held, trust_.rates());
   return Agreed{news};
 }
 
-std::optional<Estimate> Ballot::best_edges(const std::optional<Estimate>& held,
+std::optional<Estimate> Ballot::best_edges(Scope scope, const std::optional<Estimate>& held,
                                            LocalTime now) const {
   if (!held) return std::nullopt;
-  return Estimate{now, edges_.cluster().best(held->at(now, trust_.rates()), now, trust_.rates())};
+  return Estimate{now, edges_[scope].best(held->at(now, trust_.rates()), now, trust_.rates())};
 }
 
 void Ballot::forget_edges_of(ServerId server) {

@@ -9,6 +9,9 @@
 // A server has one vote. Each edge is the second best among those of one site, since each site may
 // have a liar of its own. One vote is enough only in a site that a saved roster declares unmasked.
 //
+// A leased answer votes twice: in its base form for the base span, and while it is live, for the
+// leased span. Answers that have only a base form vote in both.
+//
 // Callers choose which directories to take, whom to ask and when rounds end. No such choice can
 // make a wrong `Agreed`.
 
@@ -25,6 +28,16 @@ struct ScopeNews {
   std::optional<Estimate> time;
   Duration prompt{};  // the half-width that it would have had, had no packet been late
   PackedParts parts;  // of the server's own span
+  std::optional<HeldLease> lease;
+  ClusterTime unbroken_since;
+
+  const std::optional<Estimate>& base() const { return lease ? lease->base : time; }
+  // Whether it is leased, and of no more use by then.
+  bool lapsed(LocalTime at, const Rates& rates) const {
+    return time && lease && !serves_hosts(time->at(at, rates), lease->expiry);
+  }
+  // Leaves the base form.
+  void end_lease();
 };
 using News = PerScope<ScopeNews>;
 using HeldSpans = PerScope<std::optional<Estimate>>;
@@ -153,10 +166,12 @@ class Ballot {
 
   // Best edges wait for a second server beyond their round, in the one site that is in use.
   void use(SiteId site);
-  // `held`, narrowed by what the server's vote proves together with those edges.
+  // `held`, narrowed by what the server's vote proves together with those edges. Give a leased vote
+  // only while `held` is leased, and forget the edges when that ends.
   Agreed second(VoterId who, Scope scope, const Estimate& held);
-  // The cluster's span, were a second to bear them out. It proves nothing.
-  std::optional<Estimate> best_edges(const std::optional<Estimate>& held, LocalTime now) const;
+  // The scope's span, were a second to bear them out. It proves nothing.
+  std::optional<Estimate> best_edges(Scope scope, const std::optional<Estimate>& held,
+                                     LocalTime now) const;
   void forget_edges(Scope scope) { edges_[scope] = {}; }
   void forget_edges_of(ServerId server);
 
@@ -180,6 +195,8 @@ class Ballot {
              const std::vector<ServerId>& staying);
   void dismiss(const auto& goes);
   void discard_votes();
+  void end_lapsed_votes();
+  ScopeNews count(SiteId site, Scope scope, size_t needed) const;
   std::optional<Trail> trail(SiteId site, Scope scope, size_t needed, LocalTime ticks) const;
   void cast(const Voter& voter, const HostReply& reply, LocalTime received, Receipt& receipt);
 

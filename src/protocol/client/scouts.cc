@@ -54,7 +54,7 @@ void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
     // A request that may still be on its way is repeated, so that quick rounds don't outrun it.
     next->repeated = next->awaited() && std::chrono::abs(now - next->asked) <= kFarthestReply;
     if (!next->repeated) {
-      next->nonce = random() | 1;
+      next->nonce = nonce_from(random());
       next->asked = now;
       next->first = 0;
       next->state = Contact::State::unanswered;

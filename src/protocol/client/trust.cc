@@ -64,7 +64,8 @@ HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) co
   if (asked != reply.server || listed_servers_ != memory_.home_servers.site) return rest;
   rest.own_scopes = true;
   for (const Scope scope : {Scope::region, Scope::site}) {
-    if (!reply.gives(scope) || (scope == Scope::region && its->servers != memory_.home_servers))
+    if (!reply.gives(scope) || (memory_.leases && !reply.times[scope].lease) ||
+        (scope == Scope::region && its->servers != memory_.home_servers))
       continue;
     rest.times[scope] = reply.times[scope];
     rest.times[scope].own_era = reply.era_of(scope);
@@ -91,7 +92,18 @@ void Trust::note_layout(const HostReply& reply) {
   std::rotate(layouts_.begin(), known, known + 1);
 }
 
+// Eras that its scopes had of their own go on as that one.
+void Trust::note_leases(const Era& era) {
+  for (const Scope scope : {Scope::region, Scope::site}) {
+    if (memory_.own_eras() && eras_[scope].id != 0 && eras_[scope] != era) enter(scope, era);
+  }
+  memory_.own_scopes = memory_.leases = true;
+}
+
 Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
+  for (const Scope scope : kScopes) {
+    if (reply.times[scope].lease) note_leases(reply.era_of(scope));
+  }
   if (!memory_.own_scopes) reply.own_scopes = reply.proves_own_scopes();
   if (reply.own_scopes) note_layout(reply);
   if (is_stray(reply)) {
@@ -124,7 +136,7 @@ Verdict Trust::admit_cluster(const HostReply& reply, LocalTime now) {
   const bool expired = !era_given_.cluster() && reply.readable();
   if (reply.era.id < era().id && !era_strayed && !expired) return Verdict::old_era;
   if (reply.era.id != era().id) {
-    memory_.own_scopes = reply.own_scopes;
+    memory_.own_scopes = reply.own_scopes || memory_.leases;
     if (!reply.own_scopes || era().id > reply.era.id) eras_ = {};
     enter(Scope::cluster, reply.era);
   }
@@ -147,7 +159,10 @@ Verdict Trust::admit_scopes(HostReply& reply, Verdict verdict, const PerScope<Sc
   for (const Scope scope : {Scope::region, Scope::site}) {
     if (!reply.gives(scope) || reply.times[scope].id != scopes[scope]) continue;
     const Era told = reply.era_of(scope);
-    if (told.id < era(scope).id && era_given_[scope]) {
+    if (memory_.own_eras() && !reply.own_scopes && era(scope).id != 0 && told != era(scope))
+      note_leases(told);
+    const bool outdated = memory_.leases && reply.times[scope].own_era && !reply.times[scope].lease;
+    if (outdated || (told.id < era(scope).id && era_given_[scope])) {
       reply.times[scope] = {};
       continue;
     }
@@ -321,7 +336,7 @@ std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
     if (open.empty()) return due;
     Stranger& next = *std::ranges::next(open.begin(), tries_++ % std::ranges::distance(open));
     next.answered = false;
-    next.inquiry.nonce = random() | 1;
+    next.inquiry.nonce = nonce_from(random());
     return {next.inquiry};
   }
   ready_ = ++tries_ > kTries;
@@ -330,7 +345,7 @@ std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
     if (ready_) stranger.silent = stranger.owes_an_answer();
     if (!stranger.owes_an_answer() || ready_) continue;
     // A nonce lasts through the tries, so that a far seed isn't outrun by them.
-    if (stranger.inquiry.nonce == 0) stranger.inquiry.nonce = random() | 1;
+    if (stranger.inquiry.nonce == 0) stranger.inquiry.nonce = nonce_from(random());
     due.push_back(stranger.inquiry);
   }
   return due;

@@ -16,9 +16,9 @@
 //    its being believed alone, as it knows of its steerer only by the clock that is in doubt.
 //    Otherwise all known servers are asked.
 //
-// Where scopes have their own steerers, the first two rules go by scope. A stray that a directory
-// lists still gives its region's and its site's time, if its own roster gives that scope the same
-// servers as the newest that the host knows.
+// Where scopes have leased spans or eras of their own, the first two rules go by scope. A stray
+// that a directory lists still gives its region's and its site's time, if its own roster gives that
+// scope the same servers as the newest that the host knows.
 
 #include <optional>
 #include <span>
@@ -49,10 +49,12 @@ struct HostMemory {
   uint64_t era = 0;            // of the last server that gave time; 0: none has
   uint64_t era_changes = 0;    // those that it held
   ListedFloor disproved;
-  // The page keeps these two apart; see ScopeNotes.
-  bool own_scopes = false;    // as in Service
+  // The page keeps these three apart; see ScopeNotes.
+  bool own_scopes = false;    // as in HostReply: its scopes' times may be any distance apart
+  bool leases = false;        // that is by leases, and they have no eras of their own
   ScopeServers home_servers;  // as in the last directory that was taken from no stray
 
+  bool own_eras() const { return own_scopes && !leases; }
   bool heard_together() const {
     return saved_changes == heard.changes && era_changes >= saved_changes;
   }
@@ -181,6 +183,8 @@ class Trust {
   HostReply what_a_stray_may_say(const HostReply& reply, ServerId asked) const;
   Verdict admit_cluster(const HostReply& reply, LocalTime now);
   void enter(Scope scope, const Era& era);
+  // A reply of that era shows that the cluster grants leases.
+  void note_leases(const Era& era);
   // `directory` lists the host's own site, and is the one in use.
   void compare(const Directory& directory, std::span<const Address> seeds);
   void take_report(const SeedReport& report, std::span<const Address> seeds);
