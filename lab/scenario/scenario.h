@@ -16,6 +16,7 @@
 #include "common/base/result.h"
 #include "protocol/cluster/scope_table.h"
 #include "protocol/recovery/scope_word.h"
+#include "protocol/recovery/word.h"
 #include "scenario/known_widths.h"
 #include "scenario/recording.h"
 #include "scenario/utc_plan.h"

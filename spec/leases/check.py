@@ -16,13 +16,13 @@ sys.path.insert(1, str(Path(__file__).resolve().parents[1]))
 from invariant import invariant  # noqa: E402
 from model import STEPS, Bool, Entry, Model, Request, State, Tie, fresh, is_safe  # noqa: E402
 
-ONLY_WITH_LEASES = ("add_name", "read_leased", "fence", "close", "by_lease")
+ONLY_WITH_LEASES = ("add_name", "read_leased", "close", "by_lease")
 
 BORN = "ask_for_birth birth"
 RUNS = f"{BORN} by_base"
 DRIFTS = f"{RUNS} go_on"
 RESUMES = "tokens cluster_frame resume"
-WAITS_AND_RESUMES = "tokens fence cluster_frame resume"
+NEAR = "tie take_near"
 
 FAULTS_OF_BASE_PINS = {
     "base_is_not_widened": f"{DRIFTS} {RESUMES}",
@@ -52,27 +52,24 @@ FAULTS_OF_BASE_PINS = {
 
 FAULTS_OF_LEASES = {
     "base_omits_its_pin": f"{RUNS} read_base read_leased",
-    "no_lease": f"{DRIFTS} {WAITS_AND_RESUMES} read_leased read_leased",
-    "runs_merge": f"{DRIFTS} {WAITS_AND_RESUMES} read_leased read_leased",
-    "lapsed_span_goes_on": f"{DRIFTS} {WAITS_AND_RESUMES} tokens by_lease",
-    "voters_name_no_run": f"{DRIFTS} {WAITS_AND_RESUMES} tokens by_lease",
-    "no_wait": f"{DRIFTS} read_leased {RESUMES} read_leased",
-    "lead_does_not_grow": f"{DRIFTS} read_leased {WAITS_AND_RESUMES} read_leased",
-    "lead_may_be_small": f"{RUNS} tie take_lead go_on {WAITS_AND_RESUMES} read_leased read_leased",
-    "gap_renews_lead": f"{DRIFTS} read_leased gap {WAITS_AND_RESUMES} read_leased",
-    "lead_outlives_era": f"{RUNS} new_era go_on read_leased gap {WAITS_AND_RESUMES} read_leased",
-    "start_is_far": f"{BORN} {WAITS_AND_RESUMES} read_leased {WAITS_AND_RESUMES} read_leased",
-    "fence_outlives_tokens": f"{RUNS} tokens fence tokens by_lease go_on read_leased {RESUMES} "
-                             "read_leased",
-    "fence_outlives_era": f"{DRIFTS} tokens fence new_era cluster_frame resume read_leased "
-                          "read_leased",
+    "no_lease": f"{DRIFTS} {RESUMES} read_leased read_leased",
+    "lapsed_spans_merge": f"{DRIFTS} {RESUMES} go_on read_leased read_leased",
+    "lapsed_span_goes_on": f"{DRIFTS} {RESUMES} tokens by_lease",
+    "lapsed_span_outlives_a_resume": f"{DRIFTS} {RESUMES} tokens by_lease",
+    "no_wait": f"{DRIFTS} read_leased {RESUMES} read_base",
+    "wait_omits_spreads": f"{RUNS} cluster_frame go_on {NEAR} tokens read_leased cluster_frame "
+                          "resume read_base",
+    "lead_does_not_grow": f"{RUNS} {NEAR} go_on read_leased {RESUMES} read_base",
+    "wide_span_is_near": f"{DRIFTS} {NEAR} read_leased {RESUMES} read_base",
+    "gap_renews_nearness": f"{RUNS} {NEAR} go_on read_leased gap {RESUMES} read_base",
+    "nearness_outlives_era": f"{RUNS} {NEAR} new_era go_on read_leased gap {RESUMES} read_base",
+    "count_outlives_leased_pins": f"{RUNS} {NEAR} go_on read_leased cluster_frame resume read_base",
     "birth_without_closing": f"{RUNS} new_era go_on read_leased {BORN} read_base",
     "old_name_passes_for_new": f"{RUNS} new_era go_on read_leased {BORN} read_base",
-    "name_stays_new": f"{RUNS} gap {BORN}",
     "closing_is_no_claim": f"{DRIFTS} tokens new_era close ask_for_birth tokens by_lease go_on "
                            "birth read_leased read_base",
-    "era_omits_lead": f"{DRIFTS} read_base tokens new_era close {BORN} cluster_frame resume "
-                      "read_leased",
+    "era_omits_spread": f"{DRIFTS} read_base tokens new_era close {BORN} cluster_frame resume "
+                        "go_on read_leased",
     "closing_does_not_wait": f"{RUNS} new_era go_on tokens close {BORN} read_base read_leased",
     "closing_ignores_floor": f"{RUNS} new_era go_on read_leased tokens close {BORN} read_base",
 }
@@ -91,21 +88,20 @@ GOALS: dict[str, tuple[str, Callable[[State], Bool]]] = {
     "a narrow birth that another steerer carries on": (
         "ask_for_birth tokens birth tokens by_base",
         lambda s: And(is_narrow(s), s.newest.padding > Q(1, 10))),
-    "a narrow resume by a tether, within 11 s": (
-        f"{RUNS} {WAITS_AND_RESUMES}",
-        lambda s: And(is_narrow(s), s.newest.padding > Q(1, 10), s.world.at < 11)),
+    "a narrow resume by a tether, within 12 s": (
+        f"{RUNS} {NEAR} go_on {RESUMES}",
+        lambda s: And(is_narrow(s), s.newest.padding > Q(1, 10), s.pins.expiry > 5,
+                      s.world.at < 12)),
     "a tether that is taken again after a gap": (
-        f"{RUNS} gap tie take_bound {WAITS_AND_RESUMES}",
+        f"{RUNS} gap tie take_bound {RESUMES}",
         lambda s: And(is_narrow(s), s.newest.padding > Q(1, 10))),
     "a resume after a long cut": (
-        f"{DRIFTS} read_leased {WAITS_AND_RESUMES}",
-        lambda s: s.pins.old_expiry > s.term.fenced_at * (1 + Q(1, 10**4)) + 20),
+        f"{RUNS} {NEAR} go_on read_leased {RESUMES}",
+        lambda s: s.pins.old_expiry > s.term.counts_from * (1 + Q(1, 10**4)) + 20),
     "a successor in a cut, by a live span": (
         f"{DRIFTS} tokens by_lease", lambda s: And(is_ahead(s), Not(s.term.remembers))),
-    "a run that outlives the cluster's era": (
-        f"{RUNS} new_era cluster_frame go_on tie take_lead", is_ahead),
-    "a new name that waits for no fence after a gap": (
-        f"gap add_name {RUNS}", lambda s: s.world.at < 1),
+    "a line that goes on in a cut while the cluster begins an era": (
+        f"{RUNS} new_era go_on read_leased", is_ahead),
     "a birth in a later era": (f"{RUNS} tokens new_era close {BORN} by_base", is_narrow),
 }
 

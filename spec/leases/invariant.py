@@ -3,8 +3,8 @@
 from z3 import And, Implies, Not, Or  # type: ignore
 
 from lemmas import FAST, SLOW, larger
-from model import (ERA_WAIT, LARGEST_OFFSET, LEASE, LEAST_LEAD, OFFSET_RISE, PARTING, PERMIT,
-                   REFUSE, Bool, Entry, Model, Real, Request, Span, State, Tie, is_later, is_safe,
+from model import (ERA_WAIT, LARGEST_OFFSET, LEASE, OFFSET_RISE, PARTING, PERMIT, REFUSE, SPREAD,
+                   Bool, Entry, Model, Real, Request, Span, State, Tie, counted, is_later, is_safe,
                    smaller)
 
 Facts = dict[str, Bool]
@@ -21,16 +21,17 @@ def base_reaches(s: State, time: Real, distance: Real) -> Bool:
     return Implies(s.pins.has_base, reaches(s.pins.base, time, distance))
 
 
-def under_lead(s: State, high: Real, lead: Real, date: Real) -> Bool:
+def was_near(s: State, date: Real) -> Bool:
     time = s.world.cluster
-    return high <= time + larger(lead, LEAST_LEAD) + PARTING * (time - date)
+    return And(date <= time, s.pins.has_base,
+               s.pins.line.high <= time + SPREAD + PARTING * (time - date))
 
 
 def has_lapsed(s: State) -> Bool:
     return Implies(s.pins.has_line, s.pins.line.high > s.pins.expiry)
 
 
-def has_no_run(s: State) -> Bool:
+def has_no_line(s: State) -> Bool:
     return And(Not(s.pins.told), Not(s.term.has_limit), has_lapsed(s))
 
 
@@ -44,7 +45,8 @@ def of_base_pins(s: State) -> Facts:
         "base pins reach to within the offset of cluster time": And(
             world.most_offset >= 0, world.most_offset <= LARGEST_OFFSET,
             base_reaches(s, world.cluster, world.most_offset)),
-        "base pins need an entry": Implies(pins.has_base, And(world.ever_entered, pins.has_line)),
+        "base pins need an entry": Implies(
+            pins.has_base, And(world.ever_entered, pins.has_line, pins.line_in == world.era)),
         "base spans widen once permits have lapsed": Implies(
             pins.has_base,
             pins.base.high - pins.base.low >= (FAST - SLOW) * (unsteered - PERMIT / SLOW)),
@@ -65,21 +67,20 @@ def of_reads(s: State, leases: bool) -> Facts:
         "base reads end within the wait for an era": (
             reads.highest_base <= world.framed + FAST * ERA_WAIT + LARGEST_OFFSET),
         "leased reads end at their expiry": reads.highest_leased <= pins.expiry,
-        "without a run there is no lease": Implies(
+        "without a line there is no lease": Implies(
             Or(not leases, Not(pins.has_line)),
             And(pins.expiry < world.framed - NEAR, Not(pins.has_old_line))),
         "without leases every pin is a base pin": Or(leases, pins.has_line == pins.has_base)}
 
 
-def of_runs(s: State, leases: bool) -> Facts:
+def of_leases(s: State, leases: bool) -> Facts:
     world, pins, term = s.world, s.pins, s.term
-
-    def lapses_since(then: Real) -> Bool:
-        return And(then <= world.at, Implies(
-            And(leases, pins.has_line),
-            Or(has_lapsed(s), pins.line.high >= pins.expiry - LEASE + FAST * (world.at - then))))
-
+    all_passed = And(pins.line.low > pins.expiry,
+                     Implies(pins.line_in == world.era, world.cluster - NEAR > pins.expiry))
     return {
+        "a line is of this era or an earlier one, and has base pins in this": And(
+            pins.line_in <= world.era,
+            Implies(And(pins.has_line, pins.line_in == world.era), pins.has_base)),
         "no mark is above the last line": Implies(And(leases, pins.has_line),
                                                   pins.line.low >= pins.expiry - LEASE),
         "earlier lines have lapsed": Implies(pins.has_old_line,
@@ -89,13 +90,10 @@ def of_runs(s: State, leases: bool) -> Facts:
         "a term began in the past": And(term.began_in <= world.era, Implies(
             term.began_in == world.era,
             term.began >= world.cluster - FAST * (world.at - term.began_at))),
-        "leases run out after the tokens": lapses_since(term.began_at),
-        "a closing claim ends all runs": Implies(term.closed, And(leases, has_no_run(s))),
-        "a fence is above every expiry": Implies(term.has_fence, And(
-            term.fenced_in <= world.era, pins.expiry <= term.fence, lapses_since(term.fenced_at))),
-        "a fence takes a lease's time to pass": Implies(
-            And(term.has_fence, term.fenced_in == world.era),
-            world.cluster <= term.fence - LEASE - LEAST_LEAD + FAST * (world.at - term.fenced_at))}
+        "leases run out during the count": And(counted(s) >= 0, Implies(
+            And(leases, pins.has_line),
+            Or(all_passed, pins.line.low >= pins.expiry - LEASE + counted(s)))),
+        "a closing claim ends all lines": Implies(term.closed, And(leases, has_no_line(s)))}
 
 
 def of_newest(s: State) -> Facts:
@@ -107,9 +105,9 @@ def of_newest(s: State) -> Facts:
             newest.bound >= newest.grant,
             base_reaches(s, world.region(newest.tether), newest.bound))),
         "without a gap it knows whether the scope was entered": Implies(
-            Or(newest.has_every_name, newest.new_name), newest.entered == world.ever_entered),
+            newest.has_every_name, newest.entered == world.ever_entered),
         "a new name has had no pins": Implies(
-            And(newest.new_name, Not(newest.entered)),
+            And(newest.new_name, newest.has_every_name, Not(newest.entered)),
             And(Not(s.pins.has_line), Not(s.pins.told)))}
 
 
@@ -133,10 +131,7 @@ def of_entry(s: State, entry: Entry) -> Facts:
         "a permit keeps to the newest bound": Implies(
             And(newest.has_bound, entry.entered, world.cluster <= entry.mark + PERMIT),
             And(entry.tether == newest.tether, entry.grant <= newest.bound)),
-        "its lead bounds the last line": Implies(entry.has_lead, And(
-            entry.lead_date <= world.cluster,
-            Implies(s.pins.has_line,
-                    under_lead(s, s.pins.line.high, entry.lead, entry.lead_date))))}
+        "its date bounds the last line": Implies(entry.was_near, was_near(s, entry.near_at))}
     return {"no frame is of a later era, or out of range": And(
                 entry.era <= world.era, entry.offset >= 0, entry.offset <= entry.padding,
                 entry.padding <= LARGEST_OFFSET, Implies(entry.has_bound, entry.tether != 0)),
@@ -149,7 +144,7 @@ def of_tie(s: State, tie: Tie) -> Facts:
     facts = {
         "it was taken in the past": And(tie.date <= world.cluster, tie.region != 0,
                                         s.pins.has_base),
-        "its lead bounds the last line": under_lead(s, s.pins.line.high, tie.lead, tie.date),
+        "its date bounds the last line": Implies(tie.near, was_near(s, tie.date)),
         "it holds until a permit allows more": Implies(
             tie.date > larger(newest.mark, newest.looser_until) + PERMIT,
             base_reaches(s, region, tie.distance)),
@@ -160,9 +155,10 @@ def of_tie(s: State, tie: Tie) -> Facts:
             **{name: Implies(tie.era == world.era, fact) for name, fact in facts.items()}}
 
 
-def of_request(s: State, request: Request, entries: list[Entry]) -> Facts:
+def of_request(s: State, request: Request) -> Facts:
     world, pin = s.world, request.pin.aged(s.world.at - request.at)
     unborn = Not(world.ever_entered)
+    is_above = And(pin.low > s.pins.expiry, world.cluster - NEAR > s.pins.expiry)
     facts = {
         "its pin reaches the wider times": And(
             request.at <= world.at, pin.low <= pin.high,
@@ -171,19 +167,16 @@ def of_request(s: State, request: Request, entries: list[Entry]) -> Facts:
                     reaches(pin, world.region(request.tether), request.grant))),
         "its pin is above all base reads": Implies(unborn, And(
             pin.low >= s.reads.highest_base,
-            Implies(Not(s.pins.has_line), pin.low > s.pins.expiry))),
-        "its pin is under every lead": Implies(unborn, And(*(
-            Implies(And(entry.era == world.era, entry.has_lead),
-                    under_lead(s, pin.high, entry.lead, entry.lead_date)) for entry in entries))),
-        "no run has followed its closing claim": Implies(
-            And(unborn, request.closed), And(has_no_run(s), pin.low > s.pins.expiry))}
+            Implies(Not(s.pins.has_line), is_above))),
+        "no frame has followed its closing claim": Implies(
+            And(unborn, request.closed), And(has_no_line(s), is_above))}
     return {"no request is of a later era": request.era <= world.era,
             **{name: Implies(request.era == world.era, fact) for name, fact in facts.items()}}
 
 
 def invariant(model: Model, s: State) -> list[tuple[str, Bool]]:
     entries = [*model.entries, s.newest]
-    groups = [of_base_pins(s), of_reads(s, model.leases), of_runs(s, model.leases), of_newest(s),
+    groups = [of_base_pins(s), of_reads(s, model.leases), of_leases(s, model.leases), of_newest(s),
               *(of_entry(s, entry) for entry in entries), *(of_tie(s, tie) for tie in model.ties),
-              *(of_request(s, request, entries) for request in model.requests)]
+              *(of_request(s, request) for request in model.requests)]
     return [fact for group in groups for fact in group.items()]

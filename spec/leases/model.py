@@ -27,7 +27,7 @@ REFUSE = Q(1, 4)
 LARGEST_OFFSET = REFUSE / 2
 OFFSET_RISE = Q(15, 10**5)
 PERMIT = LEASE = 10
-LEAST_LEAD = 3 * REFUSE
+SPREAD = 3 * REFUSE
 READABLE = 2 * REFUSE / (FAST - SLOW)
 ERA_WAIT = READABLE + PERMIT / SLOW
 PARTING = FAST / SLOW - 1  # how much one time can gain on another, in each second of the other
@@ -108,9 +108,8 @@ class Entry:
     looser_until: Real
     has_bound: Bool
     bound: Real
-    has_lead: Bool
-    lead: Real
-    lead_date: Real
+    was_near: Bool
+    near_at: Real
 
     def rise(self, until: Real) -> Real:
         return OFFSET_RISE * larger(until - self.offset_date, 0)
@@ -118,15 +117,16 @@ class Entry:
 
 @dataclass
 class Pins:
-    """All that the scope has committed. A line is the runs since the last birth or resume."""
+    """All that the scope has committed. A line is the pins since the last birth or resume."""
     has_base: Bool
     base: Span  # of this era
     has_old_base: Bool
     old_base: Span  # of some earlier era
     has_line: Bool
     line: Span  # of the last line, and the base pins before it
+    line_in: Real  # the era in which it began
     expiry: Real  # the highest of any line
-    told: Bool  # voters that remember tell of a run of the last line
+    told: Bool  # voters that remember tell of a frame of the last line
     has_old_line: Bool
     old_line: Span  # of some earlier line
     old_expiry: Real
@@ -138,11 +138,8 @@ class Term:
     began: Real  # an upper edge of cluster time, taken after its tokens and its own frames
     began_in: Real  # that edge's era
     began_at: Real
+    counts_from: Real  # real time, after its tokens and its own leased pins
     remembers: Bool  # no voter of its quorum has forgotten
-    has_fence: Bool
-    fence: Real
-    fenced_at: Real
-    fenced_in: Real
     closed: Bool
     has_limit: Bool
     limit: Span  # what its next pin must cover; the edges may have crossed
@@ -168,7 +165,7 @@ class State:
 class Tie:
     era: Real
     date: Real
-    lead: Real
+    near: Bool
     region: Real
     distance: Real
 
@@ -217,12 +214,13 @@ class Model:
         self.given += [
             world.at == 0, world.era == 0, world.cluster == 0,
             Not(Or(pins.has_base, pins.has_old_base, pins.has_line, pins.has_old_line, pins.told)),
-            Not(Or(term.has_fence, term.closed, term.has_limit, s.reads.wrong)),
-            term.began == 0, term.began_in == 0, term.began_at == 0,
+            Not(Or(term.closed, term.has_limit, s.reads.wrong)),
+            term.began == 0, term.began_in == 0, term.began_at == 0, term.counts_from == 0,
+            pins.line_in == 0,
             pins.expiry == -1, s.reads.highest_base == -1, s.reads.highest_leased == -1]
         first = self.first_entry(world)
         return self.commit(replace(s, world=replace(world, most_offset=0, ever_entered=False)),
-                           replace(first, new_name=True, has_lead=True, lead=0))
+                           replace(first, new_name=True))
 
     def wait(self, s: State) -> State:
         now, elapsed = fresh(World), FreshReal("elapsed")
@@ -251,11 +249,10 @@ class Model:
         self.given += [offset >= 0, offset <= LARGEST_OFFSET]
         return Entry(era=world.era, mark=mark, offset=offset, padding=offset, offset_date=mark,
                      has_every_name=True, entered=False, new_name=False, tether=0, grant=0,
-                     looser_until=mark, has_bound=False, bound=0, has_lead=False, lead=0,
-                     lead_date=mark)
+                     looser_until=mark, has_bound=False, bound=0, was_near=False, near_at=mark)
 
     def next_entry(self, s: State) -> Entry:
-        """Rules 1, 7 and 12. The policy may choose any offset and tether, and enter the scope."""
+        """Rules 1 and 7. The policy may choose any offset and tether, and enter the scope."""
         last, new = s.newest, fresh(Entry)
         self.given += [
             new.mark >= last.mark, new.mark <= s.world.cluster,
@@ -284,26 +281,25 @@ class Model:
         return self.commit(s, replace(entry, has_bound=True,
                                       bound=larger(tie.distance, entry.grant)))
 
-    def take_lead(self, s: State) -> State:
+    def take_near(self, s: State) -> State:
         """Rule 12."""
         tie, entry = self.any_of(Tie, self.ties), self.next_entry(s)
-        self.given.append(tie.era == entry.era)
-        return self.commit(s, replace(entry, has_lead=True, lead=tie.lead, lead_date=tie.date))
+        self.given += [tie.era == entry.era, self.unless("wide_span_is_near", tie.near)]
+        return self.commit(s, replace(entry, was_near=True, near_at=tie.date))
 
     def add_name(self, s: State) -> State:
-        """Rule 14. That such a name has had no run is the assumption on changes of voters."""
+        """Rule 13. That such a name has had no line is the assumption on changes of voters."""
         entry = self.next_entry(s)
         self.given += [self.leases, Not(s.pins.has_line), Not(s.pins.told),
                        Not(s.world.ever_entered),
                        *(request.era != entry.era for request in self.requests)]
-        return self.commit(s, replace(entry, new_name=True, has_lead=True, lead=0,
-                                      lead_date=entry.mark))
+        return self.commit(s, replace(entry, new_name=True))
 
     def birth(self, s: State) -> State:
-        """Rules 5 and 14."""
+        """Rules 5 and 13."""
         request, last, entry = self.any_of(Request, self.requests), s.newest, self.next_entry(s)
         self.given += [
-            Or(last.has_every_name, last.new_name),
+            last.has_every_name,
             self.unless("second_birth", Not(last.entered)),
             self.unless("birth_of_another_era", request.era == entry.era),
             self.unless("birth_without_closing",
@@ -313,7 +309,7 @@ class Model:
         s = self.commit(s, replace(entry, entered=True, has_bound=entry.tether != 0,
                                    bound=entry.grant))
         pin = request.pin.aged(s.world.at - request.at)
-        pins = self.with_base(self.with_new_line(s.pins, pin), pin, True)
+        pins = self.with_base(self.with_new_line(s, pin), pin, True)
         return replace(s, pins=pins)
 
     def gap(self, s: State) -> State:
@@ -330,16 +326,16 @@ class Model:
             offset=self.either("gap_grants_its_padding", padding, offset),
             offset_date=self.either("gap_raises_twice", now.low, date),
             has_every_name=self.either("birth_after_gap", disk.has_every_name, False),
-            new_name=self.either("name_stays_new", disk.new_name, False),
+            new_name=False,
             has_bound=self.either("bound_outlives_gap", disk.has_bound, False),
-            has_lead=And(disk.has_lead, self.unless("lead_outlives_era", same_era)),
-            lead_date=self.either("gap_renews_lead", now.low, disk.lead_date)))
+            was_near=And(disk.was_near, self.unless("nearness_outlives_era", same_era)),
+            near_at=self.either("gap_renews_nearness", now.low, disk.near_at)))
 
     def new_era(self, s: State) -> State:
         """Rule 8. Its time may be ahead of the last era's, or behind."""
         now, old, pins = fresh(World), s.world, s.pins
         wait = self.either("wait_omits_permits", READABLE, ERA_WAIT)
-        above = FAST * wait + self.either("era_omits_lead", 0, LEAST_LEAD)
+        above = FAST * wait + self.either("era_omits_spread", 0, SPREAD)
         self.given += [old.at > old.framed_at + wait, now.cluster >= old.framed + above]
         world = replace(now, at=old.at, era=old.era + 1, most_offset=0, ever_entered=False)
         kept, has_kept = fresh(Span), FreshBool("has_old_base")
@@ -364,7 +360,7 @@ class Model:
     def leased_span(self, pins: Pins) -> tuple[Span, Bool, Bool]:
         """Also returns whether it is live, and whether it is of the last line."""
         span, last = fresh(Span), FreshBool("last")
-        line = pins.line.within(pins.old_line, And(self.fault == "runs_merge", pins.has_old_line))
+        line = pins.line.within(pins.old_line, And(self.fault == "lapsed_spans_merge", pins.has_old_line))
         self.given += [self.leases, If(last, And(pins.has_line, span.covers(line)),
                                        And(pins.has_old_line, span.covers(pins.old_line)))]
         return span, span.high <= If(last, pins.expiry, pins.old_expiry), last
@@ -392,7 +388,7 @@ class Model:
         name, base = FreshReal("region"), fresh(Span)
         cluster, region = self.span_of(s.world.cluster), self.span_of(s.world.region(name))
         self.given += [Or(name == 1, name == 2), s.pins.has_base, base.covers(s.pins.base)]
-        self.ties.append(Tie(era=s.world.era, date=cluster.low, lead=base.high - cluster.low,
+        self.ties.append(Tie(era=s.world.era, date=cluster.low, near=base.readable(),
                              region=name,
                              distance=larger(base.high - region.low, region.high - base.low)))
         return s
@@ -403,7 +399,7 @@ class Model:
         self.given += [new.pin.low <= new.pin.high, self.starts_near(new.pin, cluster),
                        new.pin.padded(new.offset).covers(cluster),
                        Implies(new.tether != 0, new.pin.padded(new.grant).covers(region)),
-                       Implies(s.term.closed, self.is_above_floor(new.pin, s))]
+                       Implies(s.term.closed, self.is_above_floor(cluster, s))]
         self.requests.append(replace(new, era=s.world.era, at=s.world.at, closed=s.term.closed))
         return s
 
@@ -413,31 +409,20 @@ class Model:
         return replace(s, term=replace(
             s.term, began=self.span_of(s.world.cluster).high, began_in=s.world.era,
             began_at=s.world.at, remembers=FreshBool("remembers"), closed=False, has_limit=False,
-            has_fence=self.either("fence_outlives_tokens", s.term.has_fence, False)))
-
-    def fence(self, s: State) -> State:
-        """Rule 13."""
-        entry, now = self.any_of(Entry, self.entries), self.span_of(s.world.cluster)
-        self.given += [self.leases, entry.has_lead, entry.era == s.world.era]
-        lead = self.either("lead_may_be_small", entry.lead, larger(entry.lead, LEAST_LEAD))
-        lead += self.either("lead_does_not_grow", 0, PARTING * (now.high - entry.lead_date))
-        return replace(s, term=replace(s.term, has_fence=True, fence=now.high + lead + LEASE,
-                                       fenced_at=s.world.at, fenced_in=s.world.era))
+            counts_from=s.world.at))
 
     def close(self, s: State) -> State:
-        """Rule 14."""
-        self.given += [self.leases, Not(s.term.has_limit),
-                       self.unless("closing_does_not_wait",
-                                   s.world.at > s.term.began_at + READABLE + LEASE / SLOW)]
-        return replace(s, term=replace(s.term, closed=True), pins=replace(
+        """Rule 13, for a birth."""
+        self.given += [self.leases, self.unless("closing_does_not_wait", counted(s) > LEASE)]
+        return replace(s, term=replace(s.term, closed=True, has_limit=False), pins=replace(
             s.pins, told=self.either("closing_is_no_claim", s.pins.told, False)))
 
-    def is_above_floor(self, pin: Span, s: State) -> Bool:
+    def is_above_floor(self, cluster: Span, s: State) -> Bool:
         """That the floors and the date give such a bound is taken as given."""
-        return self.unless("closing_ignores_floor", pin.low > s.pins.expiry)
+        return self.unless("closing_ignores_floor", cluster.low - SPREAD > s.pins.expiry)
 
     def starts_near(self, pin: Span, cluster: Span) -> Bool:
-        return self.unless("start_is_far", cluster.padded(LARGEST_OFFSET).covers(pin))
+        return And(pin.padded(LARGEST_OFFSET).covers(cluster), pin.readable())
 
     def permit(self, s: State, now: Span) -> tuple[Entry, Bool]:
         """Rule 2. Returns any frame of the cluster, and whether it is a permit."""
@@ -445,15 +430,15 @@ class Model:
         return entry, And(entry.entered, entry.era == s.world.era,
                           self.unless("permit_never_lapses", now.high <= entry.mark + PERMIT))
 
-    def with_new_line(self, pins: Pins, pin: Span) -> Pins:
-        old, keeps = fresh(Pins), FreshBool("keeps")
+    def with_new_line(self, s: State, pin: Span) -> Pins:
+        pins, old, keeps = s.pins, fresh(Pins), FreshBool("keeps")
         self.given.append(If(
             keeps, And(old.has_old_line == pins.has_old_line, same(old.old_line, pins.old_line),
                        old.old_expiry == pins.old_expiry),
             And(old.has_old_line == And(self.leases, pins.has_line), same(old.old_line, pins.line),
                 old.old_expiry == pins.expiry)))
         return replace(pins, has_line=True, line=pin.within(pins.base, pins.has_base),
-                       has_old_line=old.has_old_line, old_line=old.old_line,
+                       line_in=s.world.era, has_old_line=old.has_old_line, old_line=old.old_line,
                        old_expiry=old.old_expiry)
 
     @staticmethod
@@ -464,22 +449,24 @@ class Model:
                                  If(made, edges.high, pins.base.high)))
 
     def frame(self, s: State, pin: Span, limit: Span, needs_base: bool = False) -> State:
-        """Rule 3. Commits a pin that covers the limit, and perhaps its base pin."""
+        """Rules 3 and 9. Commits a pin that covers the limit, and perhaps its base pin."""
         base, has_base, cluster = fresh(Span), FreshBool("has_base"), self.span_of(s.world.cluster)
         permit, permitted = self.permit(s, cluster)
         region = self.span_of(s.world.region(permit.tether))
         widened = And(base.padded(permit.offset).covers(cluster),
                       Implies(permit.tether != 0, base.padded(permit.grant).covers(region)))
+        leased = Not(And(has_base, same(base, pin)))
         self.given += [
-            pin.low <= pin.high, pin.covers(limit), Implies(needs_base, has_base),
-            Implies(has_base, And(permitted, self.unless("base_is_not_widened", widened),
+            pin.low <= pin.high, pin.covers(limit), Implies(needs_base, Not(leased)),
+            Implies(has_base, And(permitted, s.pins.line_in == s.world.era,
+                                  self.unless("base_is_not_widened", widened),
                                   self.unless("base_omits_its_pin", base.covers(pin)))),
-            Or(self.leases, And(has_base, same(base, pin)))]
-        pins = replace(s.pins, line=pin.within(s.pins.line), told=True)
-        if self.leases:
-            pins = replace(pins, expiry=larger(pins.expiry, pin.low + LEASE))
+            Or(self.leases, Not(leased))]
+        expiry = If(leased, larger(s.pins.expiry, pin.low + LEASE), s.pins.expiry)
+        pins = replace(s.pins, line=pin.within(s.pins.line), told=True, expiry=expiry)
+        recounts = And(leased, self.fault != "count_outlives_leased_pins")
         term = replace(s.term, has_limit=True, closed=False, began_at=s.world.at,
-                       has_fence=self.either("fence_outlives_tokens", s.term.has_fence, False),
+                       counts_from=If(recounts, s.world.at, s.term.counts_from),
                        limit=self.either(
                            "limit_binds_one_frame", Span(pin.high, pin.low),
                            Span(smaller(limit.low, pin.high), larger(limit.high, pin.low))))
@@ -500,12 +487,12 @@ class Model:
     def by_lease(self, s: State) -> State:
         """Rule 11."""
         span, live, last = self.leased_span(s.pins)
-        remembered = And(s.term.remembers, s.pins.told, self.unless("voters_name_no_run", last))
+        remembered = And(s.term.remembers, s.pins.told, self.unless("lapsed_span_outlives_a_resume", last))
         self.given.append(self.unless("lapsed_span_goes_on", Or(live, remembered)))
         return self.frame(s, fresh(Span), span)
 
     def resume(self, s: State) -> State:
-        """Rules 4, 13 and 14. Each edge takes the best of three proofs."""
+        """Rules 4, 12 and 13. Each edge takes the best of three proofs."""
         pin, cluster, term = fresh(Span), self.span_of(s.world.cluster), s.term
         entry, permitted = self.permit(s, cluster)
         region = self.span_of(s.world.region(entry.tether))
@@ -514,14 +501,20 @@ class Model:
         base, has_base = fresh(Span), FreshBool("has_base")
         self.given.append(Implies(has_base, And(s.pins.has_base, base.covers(s.pins.base))))
         limit = limit.within(base, has_base)
-        waited = Or(And(term.has_fence, pin.low > term.fence,
-                        self.unless("fence_outlives_era", term.fenced_in == s.world.era)),
-                    And(term.closed, self.is_above_floor(pin, s)))
+        gain = self.either("lead_does_not_grow", 0, PARTING * (cluster.high - entry.near_at))
+        spreads = self.either("wait_omits_spreads", 0, 2 * SPREAD)
+        waited = If(entry.was_near, counted(s) > LEASE + spreads + gain,
+                    And(counted(s) > LEASE, self.is_above_floor(cluster, s)))
         self.given += [permitted, self.starts_near(pin, cluster),
                        self.unless("padding_is_read_before_tokens", is_later(entry, term)),
                        self.unless("no_wait", Implies(self.leases, waited))]
-        s = replace(s, pins=self.with_new_line(s.pins, pin))
+        s = replace(s, pins=self.with_new_line(s, pin))
         return self.frame(s, pin, limit, needs_base=True)
+
+
+def counted(s: State) -> Real:
+    """How far any time has run, at least, since the steerer's count began."""
+    return SLOW * (s.world.at - s.term.counts_from)
 
 
 def is_later(entry: Entry, term: Term) -> Bool:
@@ -535,5 +528,5 @@ def is_safe(s: State) -> Bool:
                Implies(s.pins.has_line, s.pins.line.low <= s.pins.line.high))
 
 
-STEPS = """wait cluster_frame take_bound take_lead add_name birth gap new_era read_base read_leased
-           tie ask_for_birth tokens fence close go_on by_base by_lease resume""".split()
+STEPS = """wait cluster_frame take_bound take_near add_name birth gap new_era read_base read_leased
+           tie ask_for_birth tokens close go_on by_base by_lease resume""".split()

@@ -41,7 +41,7 @@ TEST(View, NamesNoRemedyForAScopeWhileTheClusterHasNoTimeEither) {
   EXPECT_TRUE(summarize_waits(view).empty());
 }
 
-TEST(View, SaysThatACutOffScopeLacksOnlyAPermit) {
+TEST(View, SaysThatACutOffScopeWithNoFramesNeedsTheCluster) {
   ClusterView view = two_sites();
   view.roster.settings.feature_level = kBasePinsLevel;
   ServerStatus& steerer = view.statuses[id_of("w1")];
@@ -49,9 +49,7 @@ TEST(View, SaysThatACutOffScopeLacksOnlyAPermit) {
   steerer.wait = {"only 3 of 6 servers answer"};
   EXPECT_FALSE(wait_of(own_scopes(view).at(1)));
   for (auto& [id, status] : view.statuses) status.steering.front().steered = false;
-  EXPECT_THAT(wait_of(own_scopes(view).at(1)).value().why, HasSubstr("has no permit"));
-  view.roster.settings.feature_level = kOwnScopesLevel;
-  EXPECT_FALSE(wait_of(own_scopes(view).at(1)));
+  EXPECT_THAT(wait_of(own_scopes(view).at(1)).value().why, HasSubstr("can't start again"));
 }
 
 TEST(View, ASiteIsAsWideAsItsWidestServer) {

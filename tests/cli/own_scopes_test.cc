@@ -6,7 +6,7 @@ namespace sc::test {
 namespace {
 
 // Site a has s1 and s4, and a voter from another site.
-const ClusterShape kPairs{.servers = 6, .hosts = 3, .sites = 3, .feature_level = 4};
+const ClusterShape kPairs{.servers = 6, .hosts = 3, .sites = 3};
 
 bool shows(const TestCluster& cluster, std::string_view words) {
   return eventually([&] { return static_cast<bool>(ended(cluster.admin({"status"}), 0, words)); });
@@ -19,7 +19,7 @@ TEST(OwnScopes, StatusInALoneSiteNamesWhatGoesOnAndTheCommandThatHelps) {
   EXPECT_TRUE(ended(cluster.admin({"recover", "--site", "a"}), 0, "needed no recovery"));
   EXPECT_TRUE(ended(cluster.admin({"recover", "--region", "a"}), 1, "no region"));
   EXPECT_TRUE(ended(cluster.admin({"recover", "--site", "a", "--no-host-survived", "--yes"}), 1,
-                    "has its time"));
+                    "needs no word"));
   for (const char* name : {"s2", "s3", "s5", "s6"}) cluster.kill(name);
   EXPECT_TRUE(shows(cluster, "still steered  site a\n"));
 
@@ -32,7 +32,7 @@ TEST(OwnScopes, StatusInALoneSiteNamesWhatGoesOnAndTheCommandThatHelps) {
   EXPECT_EQ(cluster.members().size(), 6);
 }
 
-TEST(OwnScopes, AfterARebootTheyBeginTheirErasUnderTheClustersNumber) {
+TEST(OwnScopes, AfterARebootTheyAreBornInTheClustersEra) {
   TestCluster cluster(kPairs);
   const auto before = cluster.status()["era"];
   cluster.down();

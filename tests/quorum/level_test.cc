@@ -73,12 +73,12 @@ TEST(FeatureLevel, RisesOnceAnOlderServerHasBeenSilentForThreeSeconds) {
   EXPECT_EQ(level_beside_an_older_server(world, 3s), kBasePinsLevel);
 }
 
-// Otherwise the cluster would rise to base pins, though its scopes may have parted from its time.
+// Otherwise its scopes would start again while their spans from that level can be read.
 TEST(FeatureLevel, FourOutlastsDisksFromBeforeItIfAHostHasSeenIt) {
   Story world({.members = 3});
   std::vector<std::optional<Bytes>> backup;
   for (Index server = 0; server < world.size(); ++server) backup.push_back(world[server].disk);
-  ASSERT_THAT(change(world, 0, Settings{.feature_level = kOwnScopesLevel}), kDone);
+  ASSERT_THAT(change(world, 0, Settings{.host_poll = 77ms}), kDone);
   const HighWaterMark heard{.changes = world.quorum(world.leader()).changes().held};
   for (Index server = 0; server < world.size(); ++server) world.power_off(server);
   for (Index server = 0; server < world.size(); ++server) {
@@ -90,6 +90,7 @@ TEST(FeatureLevel, FourOutlastsDisksFromBeforeItIfAHostHasSeenIt) {
   ASSERT_FALSE(world.steerer());
   ASSERT_THAT(recover(world, 0), kDone);
   EXPECT_EQ(world.quorum(world.leader()).roster()->settings.feature_level, kOwnScopesLevel);
+  EXPECT_TRUE(world.quorum(world.leader()).scopes().has_endless_spans());
 }
 
 TEST(DamagedDisk, IsReportedUntilItHasBeenReplaced) {

@@ -78,18 +78,13 @@ def roll(nodes: Nodes, release: Path, names: list[str]) -> None:
 
 
 def change_while_mixed(nodes: Nodes) -> None:
-    """Each release's command asks for a change. At level 4 the other release steers it, and below
-    that only the old one steers."""
-    upgraded = "s1"
-    if LEVEL < OWN_SCOPES_LEVEL:
-        expect_refusal(nodes, THIS, "until every server is upgraded", "steer", "transfer", upgraded)
-        expect_refusal(nodes, THIS, "upgrade it first", "settings", "set", "--feature-level", "5")
-        expect_refusal(nodes, THIS, "unfinished", "settings", "set", "--feature-level", "4")
-        upgraded = "s3"
-    else:
-        expect_refusal(nodes, THIS, "level 4", "settings", "set", "--feature-level", "5")
-    for steerer, asker, poll_ms in ((upgraded, OLD, 12), ("s3", THIS, 10)):
-        nodes.ask(asker, "steer", "transfer", steerer)
+    """Each release's command asks for a change, which only the old release steers."""
+    expect_refusal(nodes, THIS, "until every server is upgraded", "steer", "transfer", "s1")
+    expect_refusal(nodes, THIS, "upgrade it first", "settings", "set", "--feature-level", "5")
+    expect(nodes.ask(THIS, "settings", "set", "--feature-level", "4")["feature_level"] == LEVEL,
+           "asking for level 4 changes nothing")
+    for asker, poll_ms in ((OLD, 12), (THIS, 10)):
+        nodes.ask(asker, "steer", "transfer", "s3")
         nodes.ask(asker, "settings", "set", "--poll-ms", str(poll_ms))
         for release in (OLD, THIS):
             expect(nodes.ask(release, "settings", "show")["host_poll_ns"] == poll_ms * 10**6,
@@ -114,8 +109,9 @@ def finish_late(nodes: Nodes, last: str, sites_of_one: list[str]) -> None:
     nodes.start(THIS, last)
     nodes.await_health(THIS)
     expect_rise(nodes, THIS, sites_of_one)
-    for release in (OLD, THIS):
-        roll(nodes, release, ["h1", "h3"])
+    if LEVEL < OWN_SCOPES_LEVEL:
+        for release in (OLD, THIS):
+            roll(nodes, release, ["h1", "h3"])
     expect(nodes.ask(THIS, "settings", "set", "--feature-level", "4")["feature_level"] == 5,
            "asking for level 4 changes nothing")
 
@@ -138,10 +134,7 @@ def upgrade(servers: int, sites_of_one: list[str]) -> None:
             roll(nodes, THIS, others)
             roll(nodes, OLD, first + others)
             roll(nodes, THIS, others + first)
-            if LEVEL < OWN_SCOPES_LEVEL:
-                finish_late(nodes, last, sites_of_one)
-            else:
-                roll(nodes, THIS, [last])
+            finish_late(nodes, last, sites_of_one)
             expect_kept(before, nodes.ask(THIS, "status"))
             new_stamp = str(nodes.stamp(THIS))
         expect(nodes.ask(THIS, "status")["era"] == before["era"], "the era goes on")

@@ -97,8 +97,8 @@ Settings read_settings(const Table& table, const std::vector<std::string>& sites
       table.integer("anchors_per_site", kFewestAnchorsPerSite, kMostAnchorsPerSite)
           .value_or(settings.anchors_per_site);
   settings.floors_hold_on_all_paths = table.flag("floors_hold_on_all_paths").value_or(false);
-  settings.feature_level = table.integer("feature_level", kDatedErasLevel, kFeatureLevel)
-                               .value_or(settings.feature_level);
+  if (const auto level = table.integer("feature_level", kDatedErasLevel, kFeatureLevel))
+    settings.feature_level = settings.level_when_asked_for(*level);
   return settings;
 }
 

@@ -102,7 +102,7 @@ Result<LocalCluster> LocalCluster::create(const Layout& layout, const Shape& sha
   LocalCluster cluster(layout, random_u64() >> 1, shape);
   const auto addresses = TRY(free_server_addresses(cluster.loopback(), shape.servers));
   Description description = describe(shape, addresses);
-  description.roster.settings.feature_level = feature_level;
+  description.roster.settings.feature_level = Settings{}.level_when_asked_for(feature_level);
   TRY(lay_out_cluster(layout, description, cluster.layout_options()));
   TRY(replace_file(cluster.unfounded_mark(), {}, Sync::durable));
   TRY(replace_file(shape_file(layout), as_bytes(shape_text(cluster.id_, shape)), Sync::durable));

@@ -20,7 +20,7 @@ OwnScope scope_in(const ClusterView& view, const RecoverOptions& options) {
     stop(ExitCode::failed,
          "until every server is upgraded, only the whole cluster can be recovered");
   }
-  if (view.roster.settings.has_base_pins() && word_of(options) != Word::none) {
+  if (word_of(options) != Word::none) {
     stop(ExitCode::failed,
          "a site or region that has lost its time takes it from the cluster's, and needs no word "
          "about its hosts; leave out --site and --region if the cluster has lost its time too");
@@ -35,20 +35,6 @@ OwnScope scope_in(const ClusterView& view, const RecoverOptions& options) {
   }
   stop(ExitCode::failed, "no {} that gives time is named '{}'; {}", name_of(kind), name,
        suggest(name, names));
-}
-
-void check_down(const ClusterView& view, const OwnScope& scope, const RecoverOptions& options) {
-  for (const std::string& name : options.down) {
-    if (view.roster.find(id_of(name)) == nullptr)
-      throw Stop(ExitCode::failed, no_such_server(name, view.roster));
-    if (view.answered(id_of(name))) stop(ExitCode::failed, "{} is not down: it answers", name);
-  }
-  const auto named = [&](const std::string& name) { return has(options.down, name); };
-  if (!options.no_host_survived || std::ranges::all_of(scope.silent, named)) return;
-  stop(ExitCode::failed,
-       "no answer from {0}. A server that is only cut off may still give hosts the old time: "
-       "reconnect it or, if it is down or has rebooted, add --down {0}",
-       fmt::format("{}", fmt::join(scope.silent, ",")));
 }
 
 void explain(const ClusterView& view, const OwnScope& scope, const ScopeWord& word) {
@@ -68,7 +54,7 @@ void explain(const ClusterView& view, const OwnScope& scope, const ScopeWord& wo
                     "reached the cluster. Its servers are still: {}",
                     fmt::join(mapped(members, &Member::name), ", ")));
   }
-  explain_word(word.word, word.down_for.value_or(0ns));
+  explain_word(Word::none, word.down_for.value_or(0ns));
 }
 
 void report(const OwnScope& scope, bool needed, const RecoverOptions& options) {
@@ -95,9 +81,8 @@ void recover_scope(const RecoverOptions& options) {
   Session session(options);
   const ClusterView view = session.achieve(Look{});
   const OwnScope scope = scope_in(view, options);
-  ScopeWord word = word_for(scope, word_of(options), options.down_for);
-  const bool vouches =
-      word.word != Word::none || word.down_for || word.voters_unchanged || word.old_voters_down;
+  ScopeWord word = word_for(scope, options.down_for);
+  const bool vouches = word.down_for || word.voters_unchanged || word.old_voters_down;
   if (scope.steerer == nullptr || !vouches) {
     if (const auto wait = wait_of(scope))
       stop(ExitCode::failed, "nothing was done: {}; {}", wait->why, wait->remedy);
@@ -105,11 +90,9 @@ void recover_scope(const RecoverOptions& options) {
     report(scope, /*needed=*/false, options);
     return;
   }
-  check_down(view, scope, options);
   explain(view, scope, word);
   if (!options.yes) confirm();
   session.restart_timeout();
-  word.wall = std::chrono::system_clock::now().time_since_epoch();
   session.achieve(word);
   const auto until = std::chrono::steady_clock::now() + kOutcomeTakes;
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {

@@ -89,7 +89,7 @@ std::string steerers_text(const ClusterView& view) {
   std::vector<Row> rows{{"SCOPE", "KIND", "STEERER", "ERA", "STATE"}};
   for (const OwnScope& scope : own_scopes(view)) {
     std::string state = scope.steered ? "steered" : "NO FRAMES";
-    if (!scope.steered && scope.lacks_permit) state += ", no permit";
+    if (scope.cut_off) state += ", cut off";
     if (scope.steering.changing) state += ", changing voters";
     rows.push_back({scope.summary.name, name_of(scope.summary.kind),
                     scope.steerer != nullptr ? scope.steerer->name : "-",

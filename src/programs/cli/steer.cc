@@ -8,7 +8,7 @@ namespace {
 
 // Those of the last release that answer. While there are any, only they keep the office.
 std::vector<ServerId> older_servers(Session& session, const Roster& roster) {
-  if (roster.settings.has_own_steerers()) return {};
+  if (roster.settings.has_base_pins()) return {};
   std::vector<ServerId> older;
   for (const auto& [id, status] : session.achieve(Look{}).statuses) {
     if (status.feature_level < kBasePinsLevel && status.standing != Standing::catching_up)

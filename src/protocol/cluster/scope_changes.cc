@@ -76,9 +76,8 @@ void change(Electorate& electorate, VoterList voters, Generation next) {
 void follow_roster(ScopeTable& table, const Roster& roster, Generation next) {
   const std::map<ScopeKey, Wanted> wanted = scopes_in(roster);
   const std::vector<ServerId> members = mapped(roster.members, &Member::id);
-  if (!std::exchange(table.upgraded, true)) {
-    for (ScopeEntry& entry : table.entries) entry.endless = true;
-  }
+  const bool steps = !table.upgraded && table.has_endless_spans();
+  table.upgraded = true;
   const bool crowded = encoded_size(table) >= kCrowdedTable;
   for (const auto& [key, scope] : wanted) {
     if (scope.source != 0 && !crowded && table.find(key) == nullptr)
@@ -86,6 +85,7 @@ void follow_roster(ScopeTable& table, const Roster& roster, Generation next) {
   }
   std::ranges::sort(table.entries, {}, &ScopeEntry::key);
   for (ScopeEntry& entry : table.entries) {
+    entry.endless |= steps;
     Electorate& electorate = entry.electorate;
     const auto found = wanted.find(entry.key);
     if (found == wanted.end() || found->second.source == 0) {

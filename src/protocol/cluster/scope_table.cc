@@ -32,7 +32,8 @@ bool ScopeTable::has_voter(ServerId server) const {
 }
 
 bool ScopeTable::has_endless_spans() const {
-  return upgraded ? std::ranges::any_of(entries, &ScopeEntry::endless) : !entries.empty();
+  return upgraded ? std::ranges::any_of(entries, &ScopeEntry::endless)
+                  : !entries.empty() || raised_in != 0;
 }
 
 const Member* ScopeTable::find_former(ServerId server) const {

@@ -6,25 +6,22 @@
 #include <optional>
 
 #include "protocol/cluster/scope_table.h"
-#include "protocol/recovery/word.h"
 
 namespace sc {
 
 struct ScopeWord {
   ScopeKey key;
   uint64_t ticket = 0;               // the steerer's, from before the operator confirmed this
-  Word word = Word::none;            // rules 7 and 12
-  std::optional<Duration> down_for;  // rule 11
+  std::optional<Duration> down_for;  // rule 9
   bool voters_unchanged = false;     // since the steerer's generation: rule 5
   bool old_voters_down = false;      // those that don't answer the steerer: rule 6
-  Duration wall{};                   // as in AskRecover
 
   void fields(auto& visit) {
-    visit(key, ticket, word, down_for, voters_unchanged, old_voters_down, later(wall));
+    auto word = retired<uint8_t>();
+    visit(key, ticket, word, down_for, voters_unchanged, old_voters_down, later());
   }
   bool valid() const {
-    return word <= kLastWord && down_for.value_or(0ns) >= 0ns &&
-           down_for.value_or(0ns) < kLargestDuration / 8;
+    return down_for.value_or(0ns) >= 0ns && down_for.value_or(0ns) < kLargestDuration / 8;
   }
 };
 

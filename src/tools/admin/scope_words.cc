@@ -8,12 +8,7 @@ ScopeWords::ScopeWords(const ScopeWord& word) : named_(true), open_{{word.key, {
 
 ScopeWords::ScopeWords(Word word, Duration down_for, const ClusterView& view) {
   if (!view.roster.settings.has_own_steerers()) return;
-  // A scope with base pins has the cluster's eras, so it takes only a word about its own gap.
-  if (view.roster.settings.has_base_pins()) {
-    if (ends_old_spans(word)) return;
-    word = Word::none;
-  }
-  if (word == Word::none && down_for == 0ns) return;
+  if (ends_old_spans(word) || down_for == 0ns) return;
   for (const Member& member : view.roster.members) {
     const auto beside = [&](const Member& other) {
       return other.site == member.site && view.answered(other.id());
@@ -23,9 +18,7 @@ ScopeWords::ScopeWords(Word word, Duration down_for, const ClusterView& view) {
       continue;
     for (const Scope kind : {Scope::region, Scope::site}) {
       const ScopeKey key{kind, view.roster.settings.scopes_of(member.site_id())[kind]};
-      if (key.id == 0) continue;
-      open_[key].word = {.key = key, .word = word};
-      if (down_for > 0ns && !ends_old_spans(word)) open_[key].word.down_for = down_for;
+      if (key.id != 0) open_[key].word = {.key = key, .down_for = down_for};
     }
   }
 }
@@ -45,22 +38,18 @@ bool ScopeWords::follow(ServerId server, const ScopeSteering& scope, Errand& err
   }
   if (word.ticket != 0 && scope.ticket_spent == word.ticket) {
     if (named_) refusal_ = scope.refusal;
-    // An era may have minutes to wait for the wall clocks, which `status` counts down.
-    const bool later =
-        ends_old_spans(word.word) && scope.wait && scope.wait->left.value_or(1h) > 2s;
-    return word.old_voters_down ? !refusal_.empty() : !scope.word_pending || later;
+    return word.old_voters_down ? !refusal_.empty() : !scope.word_pending;
   }
   if (errand.era != 0 && scope.era > errand.era) return true;
   if (word.old_voters_down && scope.generation > errand.generation.value_or(scope.generation)) {
     // That ended the change and the term, so the rest of the word is for the next.
     word.old_voters_down = false;
-    if (word.word == Word::none && !word.down_for) return true;
+    if (!word.down_for) return true;
   } else if (named_ && scope.ticket != word.ticket) {
     refusal_ = "the scope's steerer or voters have changed meanwhile; see `spanclock status`";
     return true;
   }
-  const bool needless = word.down_for ? scope.creditable == 0ns : true;
-  if (!named_ && scope.steered && needless) return true;
+  if (!named_ && scope.steered && scope.creditable == 0ns) return true;
   word.ticket = scope.ticket;
   errand.steerer = server;
   errand.era = scope.era;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/recovery/scope_word.h"
+#include "protocol/recovery/word.h"
 #include "tools/admin/view.h"
 
 namespace sc {
@@ -17,8 +18,8 @@ class ScopeWords {
  public:
   // For one scope, and only the steerer that gave `word.ticket`.
   explicit ScopeWords(const ScopeWord& word);
-  // The cluster has taken this word, so it goes to each scope that was lost with the cluster. One
-  // that can't use it is left to `status`.
+  // The cluster has taken this word, so its `--down-for` goes to each scope that was lost with the
+  // cluster.
   ScopeWords(Word word, Duration down_for, const ClusterView& view);
 
   void on_status(const ServerStatus& status);

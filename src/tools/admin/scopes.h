@@ -22,7 +22,7 @@ struct OwnScope {
   std::vector<std::string> silent;  // its members that don't answer
   bool in_reach = false;            // any of them does
   bool steered = false;             // by any voter's account
-  bool lacks_permit = false;        // its steerer gets no frames of the cluster
+  bool cut_off = false;             // its steerer gets no frames of the cluster
 
   ScopeKey key() const { return {summary.kind, id_of(summary.name)}; }
   std::string title() const;  // "site east"
@@ -46,6 +46,6 @@ struct ScopesInACut {
 std::optional<ScopesInACut> scopes_in_a_cut(const ClusterView& view);
 
 // With all that its steerer needs to be told of silent voters.
-ScopeWord word_for(const OwnScope& scope, Word word, Duration down_for);
+ScopeWord word_for(const OwnScope& scope, Duration down_for);
 
 }  // namespace sc
