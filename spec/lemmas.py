@@ -105,23 +105,6 @@ def credit_after_frames_resume(planted: bool) -> Lemma:
                 pin.high >= lowest + SLOW * (gap + since)))
 
 
-def tie(planted: bool) -> Lemma:
-    """Spans of two scopes at one instant, and of the wider at a later one, bound the narrower then.
-
-    The fault takes the wider scope's time for real time.
-    """
-    own, wider, later = (Pin.named(name) for name in ("own", "wider", "later"))
-    own_then, own_now, wider_then, wider_now = (
-        Real(name) for name in ("own_then", "own_now", "wider_then", "wider_now"))
-    shortest = larger(later.low - wider.high, 0) / (1 if planted else FAST)
-    longest = (later.high - wider.low) / (1 if planted else SLOW)
-    return ([own.at == wider.at, later.at >= wider.at,
-             own.holds(own_then), wider.holds(wider_then), later.holds(wider_now),
-             within_rates(own.at, own_then, later.at, own_now),
-             within_rates(wider.at, wider_then, later.at, wider_now)],
-            Pin(later.at, own.low + SLOW * shortest, own.high + FAST * longest).holds(own_now))
-
-
 def padded_cluster_pin(planted: bool) -> Lemma:
     """A scope's pin that, padded by D, covers its anchor's cluster pin fits every padded one.
 
@@ -174,6 +157,6 @@ def check(lemma: Callable[[bool], Lemma]) -> None:
 
 
 if __name__ == "__main__":
-    for each in (pairs_suffice, credit_for_a_gap, credit_after_frames_resume, tie,
+    for each in (pairs_suffice, credit_for_a_gap, credit_after_frames_resume,
                  padded_cluster_pin, base_pin_with_holds):
         check(each)

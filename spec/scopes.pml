@@ -1,6 +1,7 @@
 /*
- * A site's or region's own steering, as in scopes.md: tokens, claims, changes of voters, the wait
- * for an era, and ties. README.md says what is left out.
+ * A site's or region's own steering, as in scopes.md: tokens, claims, changes of voters, and the
+ * wait before a new start. An "era" here is a line of leases.md, which can be read while it is live.
+ * README.md says what is left out.
  *
  * Two steerers run at once. Any node may take any step, or fail to, at any moment, which stands for
  * every timeout, pause, loss and cut. The cluster's register is one variable that only rises, since
@@ -41,7 +42,7 @@
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define EVER (FIRST | NEXT | LAST)
 #define FORGOTTEN 0
-#define ERAS_END (WAITS + WORDS > 0)
+#define ERAS_END (WAITS > 0)
 
 /* The cluster's register. A generation is joint if its two lists differ. */
 byte old_list[5], new_list[5];
@@ -54,7 +55,6 @@ byte sure = 255;        /* the voters that know that they have missed none of th
 /* Its disk. */
 byte saved_generation[VOTERS];
 byte floor[VOTERS];      /* the newest frame that its saved horizon stands for */
-byte saved_era[VOTERS];  /* the newest that it has heard of; kept only where ties matter */
 
 /* One run of a steerer. Each set is of voters, and so of the tokens that it has from them. */
 typedef Run {
@@ -62,10 +62,8 @@ typedef Run {
   byte joined;
   byte told[VOTERS];  /* what came with each token */
   byte highest;       /* of the floors that came with them, and its own frames */
-  byte newest_era;    /* likewise */
   byte trusted;       /* these came from sure voters, or have been taken in */
   byte allowed;       /* its committed frames allow for all that these voters had accepted */
-  byte called;        /* these accepted a roll call together with every other voter */
   byte counting;      /* these were given before the wait for an era began */
   bool waited;
   byte last;          /* its newest frame */
@@ -79,9 +77,6 @@ Run runs[2];
 /* Frame 1 is the scope's first. An era goes by the number of its first frame. */
 byte frames = 1;
 byte era[FRAMES + 1];
-byte tie_era = (WORDS > 0);  /* of a tie that can still be read; 0: there is none */
-byte tie_generation;
-byte tie_knows = tie_era;    /* the newest era that any disk had when it was taken */
 
 /* For the checks, and for what the anchors' spans show. */
 byte allows[FRAMES + 1];
@@ -90,7 +85,7 @@ byte unreadable;
 byte too_late;  /* frames that were made by voters that had been replaced */
 byte barred;  /* voters whose disks an operator empties before they start again */
 bool floors_lost;
-byte restarts, old_disks, waits, words;
+byte restarts, old_disks, waits;
 /* Only planted faults go by these. */
 byte quiet;       /* voters that have accepted no frame for a whole wait */
 byte unfit[2];    /* tokens that a frame was sent with, and that don't count for it */
@@ -108,8 +103,6 @@ bool blind;
 #define new_voters_steer 6
 #define change_on_word 7
 #define era_after_wait 8
-#define era_on_word 9
-#define frame_by_tie 10
 #ifndef GOAL
 #define GOAL 0
 #endif
@@ -151,9 +144,6 @@ inline lose_token(steerer, voter) {
 #ifndef NEW_TOKEN_STAYS_ALLOWED
   drop(runs[steerer].allowed, voter);
 #endif
-#ifndef NEW_TOKEN_STAYS_CALLED
-  drop(runs[steerer].called, voter);
-#endif
 #ifndef WAIT_OUTLIVES_TOKEN
   drop(runs[steerer].counting, voter);
 #endif
@@ -179,10 +169,8 @@ inline begin_run(generation) {
   R.under = generation;
   R.joined = 0;
   R.highest = 0;
-  R.newest_era = 0;
   R.trusted = 0;
   R.allowed = 0;
-  R.called = 0;
   R.counting = 0;
   R.waited = false;
   R.last = 0;
@@ -220,7 +208,6 @@ inline join() {
   R.joined = R.joined | BIT(v);
   R.told[v] = accepted[v];
   R.highest = MAX(R.highest, floor[v]);
-  R.newest_era = MAX(R.newest_era, saved_era[v]);
   R.trusted = R.trusted | sure & BIT(v)
 }
 
@@ -243,25 +230,18 @@ inline make_frame(e, tokens) {  /* which allows for the frames in `lost` */
 #ifndef START_FORGETS_OWN_FRAMES
   R.highest = (ERAS_END -> frames : 0);
 #endif
-  R.newest_era = (WORDS > 0 -> MAX(R.newest_era, era[frames]) : 0);
   R.counting = 0;
   R.waited = false
 }
 
 #define WITH(frame) (allows[frame] | BIT(frame))
 #define OWN_ERA era[R.last]
-#ifdef ENDED_ERA_GOES_ON
-#define HAS_ENDED(e) false
-#else
-#define HAS_ENDED(e) (e < R.newest_era)
-#endif
 #define MAY_GO_ON(e, tokens) (tokens != 0 && e <= frames && era[e] == e && IN(committed, e) && \
-  (R.last == 0 || era[R.last] == e) && !HAS_ENDED(e))
+  (R.last == 0 || era[R.last] == e))
 
 /* A frame that allows for what came with each of `tokens`. One that tells of no frame of this era
-   leaves only the spans to go by, and those must then be readable, or come from a tie.
-   The frame is of the era `into`. Rule 12 makes that a new one, while spans of `e` can be read. */
-inline go_on(e, into, tokens, by_tie) {
+   leaves only the spans to go by, and those must then be readable. */
+inline go_on(e, tokens) {
 #ifdef FORGETS_OWN_FRAME
   lost = allows[R.last];
 #else
@@ -290,13 +270,12 @@ inline go_on(e, into, tokens, by_tie) {
 #ifdef UNREADABLE_SPANS_GO_ON
   :: true ->
 #else
-  :: !blind || by_tie || (set & committed & ~unreadable) != 0 ->
+  :: !blind || (set & committed & ~unreadable) != 0 ->
 #endif
     REACH(takeover_with_credit, !blind && R.last == 0 && QUORUM(tokens) && frames > 1);
     REACH(frame_after_forgetting, blind && QUORUM(tokens) && R.last != 0);
     REACH(taken_in_without_loss, !blind && IN(tokens, 0) && accepted[0] == FORGOTTEN);
-    REACH(frame_by_tie, by_tie && blind && (set & ~unreadable) == 0);
-    make_frame(into, tokens)
+    make_frame(e, tokens)
   :: else
   fi;
   tidy()
@@ -311,7 +290,6 @@ inline take_in(tokens) {
 /* What any claim does to a voter that accepts it. */
 inline note_claim(voter) {
   sure = sure | R.trusted & BIT(voter);
-  saved_era[voter] = MAX(saved_era[voter], R.newest_era);
 #ifndef CLAIM_HANDS_ON_NO_FLOOR
   floor[voter] = MAX(floor[voter], R.highest);
 #endif
@@ -326,8 +304,7 @@ inline commit() {
     R.told[0] + R.told[1] == FORGOTTEN && sure == (R.accepts | ~FIRST & 255));
   REACH(old_voters_steer_in_a_change, latest == 1 && R.under == 0);
   REACH(new_voters_steer, R.under == 2);
-  REACH(era_after_wait, OWN_ERA > 1 && words == 0);
-  REACH(era_on_word, OWN_ERA > 1 && waits == 0);
+  REACH(era_after_wait, OWN_ERA > 1);
   R.allowed = R.allowed | R.asked;
   take_in(R.asked);
   tidy()
@@ -358,12 +335,6 @@ inline accept() {
   fi
 }
 
-#ifdef TIE_NEEDS_ONLY_A_MAJORITY
-#define ALL_ANSWERED (ANSWERED(OLD) && ANSWERED(NEW))
-#else
-#define ALL_ANSWERED ALL(set | OUTSIDER, OLD | NEW)
-#endif
-
 /* A claim without pins. `set` becomes the voters that it reaches. */
 inline call_roll(missed) {
   set = R.joined & ~(missed);
@@ -374,7 +345,6 @@ inline call_roll(missed) {
     :: else
     fi
   }
-  R.called = (tie_era != 0 && ALL_ANSWERED -> R.joined : R.called);
   if
   :: ANSWERED(OLD) && ANSWERED(NEW) -> take_in(R.joined)
   :: else
@@ -404,7 +374,6 @@ inline restore() {
   floors_lost = ERAS_END;
   saved_generation[v] = 0;
   floor[v] = ERAS_END;
-  saved_era[v] = 0;
   restart(v)
 }
 
@@ -460,25 +429,10 @@ inline end_change_on_word() {
   tidy()
 }
 
-/* No span can be read, as the operator vouches. A tie on a disk still can. */
-inline take_word() {
-  printf("the steerer %d takes the word that no host survived\n", s);
-  words++;
-#ifndef WORD_OLDER_THAN_TOKENS
-  unreadable = BIT(frames + 1) - 2;
-#else
-  unreadable = unreadable | BIT(1);
-#endif
-  R.counting = R.joined;
-  R.waited = true
-}
-
 inline pass_wait() {
   printf("the wait for an era passes\n");
   waits++;
   unreadable = BIT(frames + 1) - 2;
-  tie_era = 0;
-  tie_generation = 0;
 #ifdef COUNTS_SINCE_OWN_LAST_CLAIM
   quiet = FIRST;
 #endif
@@ -499,21 +453,12 @@ inline begin_era() {
   set = HAVE_WAITED;
   lost = unreadable & (floors_lost -> 255 : BIT(R.highest + 1) - 1);
   R.allowed = 0;
-  R.called = 0;
   make_frame(frames + 1, set);
   tidy()
 }
 
-#if defined(TIE_IGNORES_DISKS)
-#define TIE_HOLDS (R.under == tie_generation)
-#elif defined(TIE_OUTLIVES_GENERATION)
-#define TIE_HOLDS (R.newest_era <= tie_knows)
-#else
-#define TIE_HOLDS (R.newest_era <= tie_knows && R.under == tie_generation)
-#endif
-
-/* Where no change, doubt or tie calls for one, a roll call changes nothing. */
-#define CALLS_ROLL (R.joined != 0 && (DOUBTS || tie_era != 0))
+/* Where no change or doubt calls for one, a roll call changes nothing. */
+#define CALLS_ROLL (R.joined != 0 && DOUBTS)
 
 /* Once the last frame is made, only what becomes of the claims matters. */
 #ifdef TOKEN_COUNTS_FOR_EARLIER_PROBES
@@ -541,19 +486,12 @@ inline steerer_step() {
   :: d_step { R.last != 0 -> begin_run(R.under) }
   :: d_step { R.under < latest -> begin_run(R.under + 1) }
   :: d_step { CALLS_ROLL -> call_roll(0); tidy() }
-  :: d_step { MAY_GO_ON(1, R.joined) -> go_on(1, 1, R.joined, false) }
-  :: d_step { MAY_GO_ON(2, R.joined) -> go_on(2, 2, R.joined, false) }
-  :: d_step { MAY_GO_ON(3, R.joined) -> go_on(3, 3, R.joined, false) }
+  :: d_step { MAY_GO_ON(1, R.joined) -> go_on(1, R.joined) }
+  :: d_step { MAY_GO_ON(2, R.joined) -> go_on(2, R.joined) }
+  :: d_step { MAY_GO_ON(3, R.joined) -> go_on(3, R.joined) }
   :: d_step { MAY_GO_ON(OWN_ERA, R.allowed) ->
-      go_on(OWN_ERA, OWN_ERA, R.allowed, false) }
-#ifdef WORD_AFTER_TIES
-  :: d_step { words < WORDS && MAY_GO_ON(1, R.joined) ->
-      words++; R.allowed = 0; go_on(1, frames + 1, R.joined, false) }
-#endif
-  :: d_step { tie_era != 0 && TIE_HOLDS && MAY_GO_ON(tie_era, R.called) ->
-      go_on(tie_era, tie_era, R.called, true) }
+      go_on(OWN_ERA, R.allowed) }
   :: d_step { waits < WAITS && !R.waited -> R.counting = R.joined }
-  :: d_step { words < WORDS && R.joined != 0 -> take_word() }
   :: d_step { HAVE_WAITED != 0 -> begin_era() }
   :: d_step { WORD_ENDS_CHANGE -> end_change_on_word() }
   :: else
@@ -577,10 +515,6 @@ end:
       s = 0; v = 0 }
   :: atomic { MORE -> if :: s = 0 :: s = 1 fi; steerer_step(); s = 0 }
   :: d_step { MORE && waits < WAITS -> pass_wait() }
-  :: d_step { MORE && tie_era != 0 && IN(committed & ~unreadable, frames) ->
-      tie_era = era[frames]; tie_generation = latest;
-      for (w : 0 .. VOTERS - 1) { tie_knows = MAX(tie_knows, saved_era[w]) }
-      tidy() }
   :: d_step { MORE && latest == 0 && NEXT != 0 -> next_generation(FIRST, NEXT) }
   :: d_step { MORE && CHANGE_MAY_END -> end_change() }
   /* The roster changes again: after the first change, or while its old voters are cut off. */
