@@ -35,7 +35,7 @@ int main(int argc, char** argv) try {
   // Threads may use it until the process has ended.
   static auto& shard =
       *new shards::Shard(*new spanclk::Clock, *new spanclk::Clock(nullptr, words[1].c_str()));
-  const int listener = shards::listen_at(addresses.at(words[0]));
+  const int listener = tcp::listen_at(addresses.at(words[0]));
   std::cerr << "ready\n";
   while (true) {
     const int client = shards::checked(accept(listener, nullptr, nullptr), "accept");

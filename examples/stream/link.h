@@ -2,19 +2,17 @@
 
 // The messages between a writer and the merger, and the TCP connection that carries them.
 
-#include <arpa/inet.h>
-#include <netinet/tcp.h>
-#include <unistd.h>
-
-#include <cerrno>
-#include <charconv>
 #include <cstring>
 #include <spanclock/spanclock.hpp>
-#include <stdexcept>
+
+#include "../tcp.h"
 
 namespace stream {
 
 using namespace std::chrono_literals;
+using tcp::address;
+using tcp::checked;
+using tcp::number;
 using Steady = std::chrono::steady_clock;
 
 // NOLINTNEXTLINE(performance-enum-size): a message has no padding
@@ -41,34 +39,12 @@ inline uint64_t scope_of(const spanclk::Clock& clock) {
   return timescale.cluster ^ timescale.scope_id;
 }
 
-inline int checked(int result, const char* call) {
-  if (result < 0) throw std::system_error(errno, std::generic_category(), call);
-  return result;
-}
-
-template <class Number>
-Number number(std::string_view text) {
-  Number value{};
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc{} || end != text.end())
-    throw std::invalid_argument("not a number in range: " + std::string(text));
-  return value;
-}
-
-inline sockaddr_in address(const std::string& ip, uint16_t port) {
-  sockaddr_in out{.sin_family = AF_INET, .sin_port = htons(port)};
-  if (inet_pton(AF_INET, ip.c_str(), &out.sin_addr) != 1)
-    throw std::invalid_argument("not an IPv4 address: " + ip);
-  return out;
-}
-
 // Owns a socket that doesn't block.
 class Link {
  public:
   explicit Link(int fd) : fd_(fd) {
-    const int on = 1;
-    setsockopt(fd_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-    setsockopt(fd_, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+    tcp::switch_on(fd_, IPPROTO_TCP, TCP_NODELAY);
+    tcp::switch_on(fd_, SOL_SOCKET, SO_KEEPALIVE);
   }
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;

@@ -19,15 +19,10 @@ class Server {
   Server(const spanclk::Clock& clock, sockaddr_in at, Steady::duration patience, unsigned threads)
       : clock_(clock),
         merger_(scope_of(clock), patience),
-        port_fd_(checked(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket")),
+        port_fd_(tcp::listen_at(at, SOCK_NONBLOCK)),
         address_(at) {
-    auto* name = reinterpret_cast<sockaddr*>(&address_);
     socklen_t size = sizeof address_;
-    const int on = 1;
-    setsockopt(port_fd_, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-    checked(bind(port_fd_, name, size), "bind");
-    checked(listen(port_fd_, SOMAXCONN), "listen");
-    checked(getsockname(port_fd_, name, &size), "getsockname");
+    checked(getsockname(port_fd_, reinterpret_cast<sockaddr*>(&address_), &size), "getsockname");
     while (polls_.size() < threads) polls_.push_back(checked(epoll_create1(0), "epoll_create1"));
     for (const int poll : polls_)
       threads_.emplace_back([this, poll](const std::stop_token& stop) { serve(poll, stop); });

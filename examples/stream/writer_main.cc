@@ -15,8 +15,7 @@ bool read_some(std::string& text, spanclk::Duration patience) {
   const timespec timeout{.tv_nsec = std::max<int64_t>(patience.count(), 0)};
   if (ppoll(&input, 1, &timeout, nullptr) <= 0) return true;
   std::array<char, 4096> bytes{};
-  const int size =
-      stream::checked(static_cast<int>(read(input.fd, bytes.data(), bytes.size())), "read");
+  const int size = tcp::checked(read(input.fd, bytes.data(), bytes.size()), "read");
   text.append(bytes.data(), size);
   if (size == 0 && !text.empty()) text += '\n';
   return size > 0;

@@ -16,6 +16,7 @@ function(shard_without name main pattern replacement)
   endforeach()
   configure_file(${main} ${folder}/main.cc COPYONLY)
   add_executable(shard_without_${name} ${folder}/main.cc)
+  target_include_directories(shard_without_${name} PRIVATE ${example})  # for ../tcp.h
   target_link_libraries(shard_without_${name} PRIVATE spanclock Threads::Threads)
   set_target_properties(shard_without_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
