@@ -3,24 +3,12 @@ that an operator's word began (docs/guarantees.md).
 Trigger: after the backup, takeover_ms is raised to 5000, which lengthens the holds of the missed
 era. refuse_ms is 3, to shorten the waits. The control leaves takeover_ms alone."""
 import sys
-import time
 
-from world import World, disorder, until, verdict
+from leading import H, S, judge_order, power_on, show_lead
+from world import World, until
 
-S, H = ["s1", "s2", "s3"], ["h1", "h2"]
 AT_ONCE = "--no-host-survived", "--trust-wall-clocks", "--yes"
 with World() as w:
-
-    def lead(what):
-        until(lambda: all(w.now(h) for h in H), 70, "the hosts don't read")
-        time.sleep(1)
-        span = until(lambda: w.now("h1"), 5, "h1 doesn't read")
-        print(f"{what}: stamps lead the date by {span[0] / 1e9 - time.time():.1f} s", flush=True)
-
-    def power_on():
-        w.start(*S)
-        for h in H:
-            w.host(h, "east")
 
     def word():
         said = w.admin("recover", *AT_ONCE)
@@ -28,8 +16,8 @@ with World() as w:
 
     w.software_clocks()
     w.init(dict.fromkeys(S, "east"), "--refuse-ms", 3)
-    power_on()
-    lead("founded")
+    power_on(w)
+    show_lead(w, "founded", 70)
     backup = {s: w.state(s).read_bytes() for s in S}
     if "control" not in sys.argv and w.admin("settings", "set", "--takeover-ms", 5000).returncode:
         print("could not set the scene: takeover_ms")
@@ -40,12 +28,8 @@ with World() as w:
             w.state(s).write_bytes(disks[s])
         if disks:  # that file would show the missed era, and the word would be refused
             (w.dir / "prod/admin.toml.seen").unlink()
-        power_on()
+        power_on(w)
         until(lambda: w.status().get("steerer"), 40, "no steerer")
         until(word, 40, "recover fails")
-        lead("backup restored" if disks else "--no-host-survived")
-    count, worst = disorder(w.reads)
-    verdict(
-        count,
-        f"{count} of {len(w.reads)} reads lie below earlier ones, by up to {worst / 1000:.1f} s",
-    )
+        show_lead(w, "backup restored" if disks else "--no-host-survived", 70)
+    judge_order(w)

@@ -3,21 +3,15 @@ the runbook's way back from a move: "If you go back to the originals, start them
 reach them". Trigger: copies of all servers run until the spans in the originals' notes are past
 the refusal limit, which takes 12 minutes by default. Then the originals start again, beside four
 narrow hosts. The control reboots the originals first."""
-import shutil
 from time import sleep
 
+from copies import move_to_copies
 from net import Net, sys, until, verdict
 
 with Net([3], hosts=4, refuse_ms=10, remote=False, burst=0, drift=0.1) as w:
     w.up()
     w.kill(*w.servers)
-    originals = dict(w.argv)
-    for number, name in enumerate(w.servers, 100):  # another machine: a copy of the disk, no note
-        shutil.copytree(w.state(name).parent, w.D / f"{name}-copy")
-        text = (w.D / f"{name}.toml").read_text().replace(f"c/servers/{name}/data", f"{name}-copy")
-        text = text.replace(f'/{name}"', f'/{name}-copy"').replace(f"#{w.num[name]}", f"#{number}")
-        (w.D / f"{name}-copy.toml").write_text(text)
-        w.argv[name] = [*originals[name][:-1], w.D / f"{name}-copy.toml"]
+    originals = move_to_copies(w)
     w.start(*w.servers)
     sleep(32)
     if not w.whole() or max(map(w.width, w.hosts)) > 2:

@@ -13,12 +13,7 @@ from world import MS, World, disorder, until, verdict
 S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
 STOP = 15 * 60 * 1000 * MS
 with World() as w:
-    w.software_clocks()
-    w.init(dict.fromkeys(S, "east"))
-    w.start(*S)
-    for name in H:
-        w.host(name, "east")
-    w.healthy()
+    w.one_site(S, H, "east")
     time.sleep(2)
     era = w.status()["era"]
     w.kill(*S, *H)

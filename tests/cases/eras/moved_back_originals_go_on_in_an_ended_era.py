@@ -5,10 +5,10 @@ them and starts the originals. In the control the originals are rebooted first."
 
 import json
 import re
-import shutil
 import sys
 from time import sleep
 
+from copies import begin_era_on_copies, move_to_copies
 from net import MS, Net, until, verdict
 
 with Net([3, 3], hosts=[3, 0], remote=False, burst=0, drift=0.1) as w:
@@ -16,23 +16,11 @@ with Net([3, 3], hosts=[3, 0], remote=False, burst=0, drift=0.1) as w:
     w.finish()
     w.kill(*w.servers)
     w.off(*w.hosts)
-    originals = dict(w.argv)
     seeds = json.dumps([f"{w.addr(name)[:-4]}{at}" for name in w.servers for at in (7340, 7350)])
     for path in w.D / "c/admin.toml", w.D / "c/hosts/a/agent.toml":
         path.write_text(re.sub(r"seeds = \[[^]]*\]", f"seeds = {seeds}", path.read_text()))
-    for number, name in enumerate(w.servers, 100):  # another machine: a copy of the disk, no note
-        shutil.copytree(w.state(name).parent, w.D / f"{name}-copy")
-        text = (w.D / f"{name}.toml").read_text().replace(f"c/servers/{name}/data", f"{name}-copy")
-        text = text.replace(f'/{name}"', f'/{name}-copy"').replace(f"#{w.num[name]}", f"#{number}")
-        (w.D / f"{name}-copy.toml").write_text(text.replace(":7340", ":7350"))
-        w.argv[name] = [*originals[name][:-1], w.D / f"{name}-copy.toml"]
-        # Its wall clock is fast, so that the copies' era begins at once, and far above the last.
-        w.num[f"{name}-copy"] = number
-        w.jump(f"{name}-copy", wall=1_200_000 * MS)
-    w.start(*w.servers, *w.hosts)
-    until(lambda: w.status().get("steerer"), 10, "the copies elect nobody")
-    w.admin("recover", "--no-host-survived", "--yes", t=15)
-    until(lambda: all(map(w.now, w.hosts)), 15, "the copies begin no era")
+    originals = move_to_copies(w, 7350)
+    begin_era_on_copies(w)
     sleep(2)
     w.kill(*w.servers)
     w.argv = originals

@@ -11,12 +11,7 @@ from world import MS, World, disorder, until, verdict
 
 S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
 with World() as w:
-    w.software_clocks()
-    w.init(dict.fromkeys(S, "east"))
-    w.start(*S)
-    for name in H:
-        w.host(name, "east")
-    w.healthy()
+    w.one_site(S, H, "east")
     time.sleep(2)
     w.kill(*S, *H)
     stopped = time.monotonic()

@@ -3,9 +3,9 @@ after going back to the originals "where the hosts can reach them" (runbook). Tr
 reboot while the servers are moved, so the copies begin an era on a true `--no-host-survived`. The
 operator then goes back to the originals, which the hosts reach at once. One host reboots later.
 The control reboots the originals first."""
-import shutil
 from time import sleep
 
+from copies import begin_era_on_copies, move_to_copies
 from net import MS, Net, sys, until, verdict
 
 with Net([3], hosts=4, remote=False, burst=0, drift=0.1) as w:
@@ -13,20 +13,8 @@ with Net([3], hosts=4, remote=False, burst=0, drift=0.1) as w:
     w.finish()
     w.kill(*w.servers)
     w.off(*w.hosts)
-    originals = dict(w.argv)
-    for number, name in enumerate(w.servers, 100):  # another machine: a copy of the disk, no note
-        shutil.copytree(w.state(name).parent, w.D / f"{name}-copy")
-        text = (w.D / f"{name}.toml").read_text().replace(f"c/servers/{name}/data", f"{name}-copy")
-        text = text.replace(f'/{name}"', f'/{name}-copy"').replace(f"#{w.num[name]}", f"#{number}")
-        (w.D / f"{name}-copy.toml").write_text(text)
-        w.argv[name] = [*originals[name][:-1], w.D / f"{name}-copy.toml"]
-        # Its wall clock is fast, so that the copies' era begins at once, and far above the last.
-        w.num[f"{name}-copy"] = number
-        w.jump(f"{name}-copy", wall=1_200_000 * MS)
-    w.start(*w.servers, *w.hosts)
-    until(lambda: w.status().get("steerer"), 10, "the copies elect nobody")
-    w.admin("recover", "--no-host-survived", "--yes", t=15)
-    until(lambda: all(map(w.now, w.hosts)), 15, "the copies begin no era")
+    originals = move_to_copies(w)
+    begin_era_on_copies(w)
     sleep(1)
     w.kill(*w.servers)
     w.argv = originals

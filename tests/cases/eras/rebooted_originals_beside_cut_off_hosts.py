@@ -8,7 +8,8 @@ import shutil
 import sys
 from time import sleep
 
-from net import MS, Net, until, verdict
+from copies import start_beside_and_judge
+from net import MS, Net, until
 
 with Net([3], hosts=6, remote=False, burst=0, drift=0.1) as w:
     w.up()
@@ -28,16 +29,4 @@ with Net([3], hosts=6, remote=False, burst=0, drift=0.1) as w:
         for folder in folders:
             shutil.rmtree(folder)
             folder.with_name("original").rename(folder)
-    w.cut(["ha1", "ha5", "ha6"])
-    w.link(["ha2", "ha3", "ha4"], w.servers, 2, 0)
-    frames = len(w.events("frame_committed"))
-    w.start(*w.servers)
-    until(lambda: len(w.events("frame_committed")) > frames + 20, 15, "no frames")
-    sleep(2)
-    widths = [w.width(host) for host in w.hosts]
-    counts = w.finish()
-    verdict(
-        counts["order"],
-        f"{counts['order']} reads out of order, by up to {counts['max_order_ms']:.2f} ms;"
-        f" half-widths {widths}",
-    )
+    start_beside_and_judge(w, ["ha2", "ha3", "ha4"])

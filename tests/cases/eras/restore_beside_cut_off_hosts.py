@@ -5,7 +5,8 @@ servers are restored, and the cut has moved: they reach those three, and not the
 The control reboots them on their own disks."""
 from time import sleep
 
-from net import MS, Net, sys, until, verdict
+from copies import start_beside_and_judge
+from net import MS, Net, sys
 
 with Net([3], hosts=4, remote=False, burst=0, drift=0.1) as w:
     w.up()
@@ -18,16 +19,4 @@ with Net([3], hosts=4, remote=False, burst=0, drift=0.1) as w:
     if "control" not in sys.argv:
         for name in w.servers:
             w.disk(name, backups[name])
-    w.cut(["ha1"])
-    w.link(["ha2", "ha3", "ha4"], w.servers, 2, 0)
-    frames = len(w.events("frame_committed"))
-    w.start(*w.servers)
-    until(lambda: len(w.events("frame_committed")) > frames + 20, 15, "no frames")
-    sleep(2)
-    widths = [w.width(host) for host in w.hosts]
-    counts = w.finish()
-    verdict(
-        counts["order"],
-        f"{counts['order']} reads out of order, by up to {counts['max_order_ms']:.2f} ms;"
-        f" half-widths {widths}",
-    )
+    start_beside_and_judge(w, ["ha2", "ha3", "ha4"])

@@ -3,7 +3,8 @@ Trigger: as in restore_beside_cut_off_hosts, but the very files of 35 s ago come
 copies of them. The control reboots the servers on their newest files."""
 from time import sleep
 
-from net import MS, Net, sys, until, verdict
+from copies import start_beside_and_judge
+from net import MS, Net, sys
 
 with Net([3], hosts=4, remote=False, burst=0, drift=0.1) as w:
     w.up()
@@ -16,16 +17,4 @@ with Net([3], hosts=4, remote=False, burst=0, drift=0.1) as w:
     if "control" not in sys.argv:
         for name in w.servers:
             (w.D / f"{name}.snapshot").replace(w.state(name))
-    w.cut(["ha1"])
-    w.link(["ha2", "ha3", "ha4"], w.servers, 2, 0)
-    frames = len(w.events("frame_committed"))
-    w.start(*w.servers)
-    until(lambda: len(w.events("frame_committed")) > frames + 20, 15, "no frames")
-    sleep(2)
-    widths = [w.width(host) for host in w.hosts]
-    counts = w.finish()
-    verdict(
-        counts["order"],
-        f"{counts['order']} reads out of order, by up to {counts['max_order_ms']:.2f} ms;"
-        f" half-widths {widths}",
-    )
+    start_beside_and_judge(w, ["ha2", "ha3", "ha4"])

@@ -4,27 +4,21 @@ the copies ran at other addresses, and changed a setting. A script stops them an
 originals, which the hosts' seeds name all along. In the control the copies keep the addresses."""
 import json
 import re
-import shutil
 import signal
 from time import sleep
 
+from copies import move_to_copies
 from net import Net, sys, until, verdict
 
 with Net([3], hosts=3, remote=False, burst=0, drift=0.1) as w:
     w.up()
     w.kill(*w.servers)
-    originals = dict(w.argv)
     port = "7340" if "control" in sys.argv else "7350"
     seeds = json.dumps([f"{w.addr(name)[:-4]}{at}" for name in w.servers for at in {"7340", port}])
     for path in w.D / "c/admin.toml", w.D / "c/hosts/a/agent.toml":
         path.write_text(re.sub(r"seeds = \[[^]]*\]", f"seeds = {seeds}", path.read_text()))
     w.sig(signal.SIGHUP, *w.hosts)
-    for number, name in enumerate(w.servers, 100):  # another machine: a copy of the disk, no note
-        shutil.copytree(w.state(name).parent, w.D / f"{name}-copy")
-        text = (w.D / f"{name}.toml").read_text().replace(f"c/servers/{name}/data", f"{name}-copy")
-        text = text.replace(f'/{name}"', f'/{name}-copy"').replace(f"#{w.num[name]}", f"#{number}")
-        (w.D / f"{name}-copy.toml").write_text(text.replace(":7340", f":{port}"))
-        w.argv[name] = [*originals[name][:-1], w.D / f"{name}-copy.toml"]
+    originals = move_to_copies(w, int(port))
     w.start(*w.servers)
     until(w.whole, 15, "the copies don't serve")
     until(lambda: w.admin("settings", "set", "--place", "a,1,1") == 0, 15, "no change")

@@ -11,12 +11,7 @@ from world import World, until, verdict
 
 S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
 with World() as w:
-    w.software_clocks()
-    w.init(dict.fromkeys(S, "a"))
-    w.start(*S)
-    for host in H:
-        w.host(host, "a")
-    w.healthy()
+    w.one_site(S, H, "a")
     until(lambda: all(map(w.now, H)), 10, "the hosts don't read")
     w.signal(signal.SIGSTOP, *H)
     time.sleep(12)  # past the next save
