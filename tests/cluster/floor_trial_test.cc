@@ -101,6 +101,14 @@ TEST_F(Trial, SoDoesOneThatEveryThirdReplyTakes) {
   EXPECT_TRUE(trial.disproved());
 }
 
+TEST_F(Trial, NoVerdictIsAwaitedWithoutAnExchangeFromBeforeTheBeat) {
+  exchange(11ms, 11ms, 5ms);
+  EXPECT_TRUE(trial.disproved());
+  EXPECT_FALSE(trial.verdict_near());
+  exchanges(20, 11ms, 11ms);
+  EXPECT_TRUE(trial.disproved()) << "waiting would have gained nothing";
+}
+
 TEST_F(Trial, JitterDoesNotPassForTheMark) {
   int restored = 0;
   for (int run = 0; run < 20'000; ++run) {

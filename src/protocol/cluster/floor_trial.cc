@@ -33,6 +33,10 @@ FloorTrial FloorTrial::lost() {
   return trial;
 }
 
+bool FloorTrial::verdict_near() const {
+  return state_ == State::on_trial && !std::ranges::all_of(witnesses_, &Witness::came_late);
+}
+
 void FloorTrial::add(ServerId server, const Link& exchange, Duration floor, Duration short_by,
                      const Rates& rates) {
   if (state_ == State::lost) return;

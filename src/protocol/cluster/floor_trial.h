@@ -25,7 +25,7 @@ class FloorTrial {
 
   bool disproved() const { return state_ != State::upheld; }
   // A few more exchanges with this site may restore the floor.
-  bool verdict_near() const { return state_ == State::on_trial; }
+  bool verdict_near() const;
   // `short_by` is how much less than the two floors the exchange took, or 0.
   void add(ServerId server, const Link& exchange, Duration floor, Duration short_by,
            const Rates& rates);
