@@ -19,6 +19,7 @@ Topology::Topology(const Roster& roster) {
     site_of_[member.id()] = member.site_id();
     ips_.insert({member.address.ip, member.wan_address.ip});
     Site& site = sites_[member.site_id()];
+    ++site.servers;
     site.favoured = settings.anchor_sites.empty() || has(settings.anchor_sites, member.site);
   }
   for (auto& [id, site] : sites_) {
@@ -39,6 +40,10 @@ std::vector<SiteId> Topology::sites_beside(SiteId site) const {
     if (id != site && other.scopes.cluster() != 0) others.push_back(id);
   }
   return others;
+}
+
+bool Topology::is_majority(SiteId site) const {
+  return 2 * value_at(sites_, site).servers > site_of_.size();
 }
 
 size_t Topology::sources_needed(SiteId site) const { return value_at(sites_, site).sources_needed; }

@@ -25,6 +25,8 @@ class Topology {
   bool gives_time(SiteId site) const { return scopes_of(site).cluster() != 0; }
   // The other sites that give time.
   std::vector<SiteId> sites_beside(SiteId site) const;
+  // Whether most of the cluster's servers are there.
+  bool is_majority(SiteId site) const;
   // As in Roster.
   size_t sources_needed(SiteId site) const;
   Duration floor(SiteId a, SiteId b) const;
@@ -33,6 +35,7 @@ class Topology {
 
  private:
   struct Site {
+    size_t servers = 0;
     size_t sources_needed = 2;
     PerScope<ScopeId> scopes;
     bool favoured = false;

@@ -82,6 +82,9 @@ Duration paid_by(const std::vector<const Candidate*>& site, const Frame& last) {
 struct Signs {
   int longer = 0;  // routes
   int frayed = 0;  // other routes, on which only some links are
+  // Its servers are a majority, and this is its only link. A cut would cost it nothing, so nor must
+  // a delay.
+  bool could_go_alone = false;
   Duration paid{};
 };
 
@@ -90,6 +93,7 @@ struct Signs {
 bool is_worse(const Signs& one, const Signs& other) {
   if (one.longer != other.longer) return one.longer > other.longer;
   if (one.frayed != other.frayed) return one.frayed > other.frayed;
+  if (one.could_go_alone != other.could_go_alone) return other.could_go_alone;
   return one.longer == 1 && one.paid > 2 * other.paid + kMuchWider;
 }
 
@@ -124,6 +128,7 @@ struct Routes::Survey {
   std::map<SiteId, Duration> reserve;
   std::map<SiteId, Signs> signs;
   std::vector<std::pair<SiteId, SiteId>> longer;
+  bool lacks_a_site = false;  // which the reserves may have counted on as a shortcut
 };
 
 bool Routes::layout_changed(const Topology& topology) {
@@ -148,7 +153,8 @@ void Routes::measure(Survey& survey, const Group& group, const Evidence& evidenc
       const Duration need = between(here, there, chained) / 2;
       const Duration trip = between(here, there, direct);
       UsualTrip& usual = trips_[{a, b}];
-      usual.add(trip, need < survey.reserve[a] + survey.reserve[b] + kMuchWider, now);
+      const bool fits = need < survey.reserve[a] + survey.reserve[b] + kMuchWider;
+      usual.add(trip, fits || (survey.lacks_a_site && a != b), now);
       if (usual.is_longer()) {
         survey.longer.emplace_back(a, b);
         for (const SiteId end : {a, b}) ++survey.signs[end].longer;
@@ -171,9 +177,14 @@ Routes::Finding Routes::review(const Group& group, const Frame& last, const Time
     const Duration paid = paid_by(anchors, last);
     const bool shared = !sharing_.insert(site).second;
     survey.signs[site].paid = shared && paid < last.era.refuse ? 0ns : paid;
+    survey.signs[site].could_go_alone = line.scope == Scope::cluster && survey.sites.size() == 2 &&
+                                        evidence.topology().is_majority(site);
     const bool is_new = anew || std::ranges::count(line.rows, site, &Row::site) == 0;
     survey.reserve[site] = is_new ? 2 * last.era.refuse : last.reserve(line.scope, line.id, site);
   }
+  survey.lacks_a_site = std::ranges::any_of(line.rows, [&](const Row& row) {
+    return !survey.sites.contains(row.site) && !pinned_lately(row, last);
+  });
   measure(survey, group, evidence, last.horizon);
 
   Finding finding{.disturbed = !survey.longer.empty()};
@@ -181,7 +192,7 @@ Routes::Finding Routes::review(const Group& group, const Frame& last, const Time
     const bool first = is_worse(survey.signs[a], survey.signs[b]);
     if (!first && !is_worse(survey.signs[b], survey.signs[a])) continue;
     finding.at_fault.insert(first ? a : b);
-    trips_[{a, b}].keep(last.horizon);
+    if (!survey.signs[first ? b : a].could_go_alone) trips_[{a, b}].keep(last.horizon);
   }
   for (const SiteId site : finding.at_fault) sharing_.erase(site);
   return finding;
