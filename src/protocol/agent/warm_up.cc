@@ -25,8 +25,11 @@ void WarmUp::review(const Look& span, const Finder& finder, Schedule& schedule, 
   // Another site's servers may be wide for now, and the host's own only held up by queues.
   const bool stopgap =
       finder.is_away() && !finder.home().empty() && half_width - hop > kPromisedHalfWidth;
-  const bool queued = hop - pool.path().unloaded() / 2 > kLongestLocalHop / 2 || stopgap ||
-                      (!finder.is_away() && hop > kLongestLocalHop);
+  const auto is_a_queue = [&](Duration way) {
+    return way - pool.path().unloaded() / 2 > kLongestLocalHop / 2 || stopgap ||
+           (!finder.is_away() && way > kLongestLocalHop);
+  };
+  const bool queued = is_a_queue(hop);
   const bool past_promise =
       half_width + (hop > kLongestLocalHop ? kLongestLocalHop : 0ns) > kPromisedHalfWidth;
   // Silence is no sign that the queues are gone.
@@ -46,7 +49,10 @@ void WarmUp::review(const Look& span, const Finder& finder, Schedule& schedule, 
   // The first answers may have come with the news of which servers are the anchors.
   const bool settled =
       (regular || met) && !draining && !choosing && !pool.has_untried_betters(finder.ballot());
-  const Duration if_queued = queued ? kQueuedWarmUp : kWarmUp;
+  // The hop also has what the servers' pins differ by. No quicker exchange mends that, so only the
+  // packets' own delay earns the longer hold.
+  const Duration if_queued =
+      queued && is_a_queue(pool.longest_way() + drift) ? kQueuedWarmUp : kWarmUp;
   if (settled || now - *since_ >= (draining ? kPacedWarmUp : if_queued)) {
     scopes_warm_at_ = std::min(now + kScopesWarmUp, *since_ + kQueuedWarmUp);
     since_.reset();

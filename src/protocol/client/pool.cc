@@ -424,6 +424,16 @@ Duration Pool::pin_width(Scope scope) const {
   return least + passing_[scope];
 }
 
+Duration Pool::longest_way() const {
+  Duration longest{};
+  const auto raise = [&](const Source& source) {
+    for (const auto& [whole, pins] : source.own.all)
+      longest =
+          std::max(longest, whole - pins + std::max(source.round_trip, source.usual_trip) / 2);
+  };
+  return visit_best(raise) > 0 ? longest : kFailed;
+}
+
 Duration Pool::pace() const {
   Duration sum{};
   int count = 0;
