@@ -321,11 +321,12 @@ void Trust::check_ready() {
   ready_ = ready_ || (compared_ && std::ranges::all_of(strangers_, done));
 }
 
-std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
+std::vector<Inquiry> Trust::inquiries(LocalTime now, uint16_t place, Random& random) {
   std::vector<Inquiry> due;
   const bool first = !ready_ && tries_ == 0;
   const bool all = std::ranges::none_of(strangers_, &Stranger::owes_an_answer);
-  const Duration later = all ? kAfterAnAnswer : kBetweenLaterInquiries;
+  const Duration later =
+      scaled(all ? kAfterAnAnswer : kBetweenLaterInquiries, 1 - 0.5 * place / UINT16_MAX);
   if (first) inquired_ = now;
   if (strangers_.empty() || (!first && !passed(ready_ ? later : kBetweenTries, inquired_, now)))
     return due;
@@ -334,7 +335,8 @@ std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
     auto open = strangers_ | std::views::filter(
                                  [](const Stranger& one) { return !one.listed || one.canvassed; });
     if (open.empty()) return due;
-    Stranger& next = *std::ranges::next(open.begin(), tries_++ % std::ranges::distance(open));
+    Stranger& next =
+        *std::ranges::next(open.begin(), (place + tries_++) % std::ranges::distance(open));
     next.answered = false;
     next.inquiry.nonce = nonce_from(random());
     return {next.inquiry};

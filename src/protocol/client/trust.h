@@ -100,8 +100,10 @@ class Trust {
 
   // Rule 3. Until this holds, no time may be taken, except by `takes_votes`.
   bool ready() const { return ready_; }
-  // Those that rules 3 and 5 ask now: all at first, and later one at a time.
-  std::vector<Inquiry> inquiries(LocalTime now, Random& random);
+  // Those that rules 3 and 5 ask now: all at first, and later one at a time. `place` is a
+  // number that the host has drawn once, and sets the order and the gaps of the later ones.
+  // Otherwise a fleet that started together would go on asking the same seed in the same second.
+  std::vector<Inquiry> inquiries(LocalTime now, uint16_t place, Random& random);
   // Holds time back until they have all been asked again.
   void ask_seeds_again();
   // No server has offered it time, so its requests for directories are to list its seeds.
