@@ -150,12 +150,15 @@ void Pool::note_edition(const HostReply& reply, bool own) {
 // A stray's version may be the higher, but it lacks a saved change. While the servers listed are
 // failing, any that gives time will do: one that gives none may be removed, with an old roster.
 // Once they are silent, so will one that needs the host's time and lacks no change, since its
-// roster can differ only in addresses.
+// roster can differ only in addresses. Another site's server has no news of the anchors.
 Ballot::Staying Pool::update(const HostReply& reply, bool desperate) {
   outdated_ = false;
   const bool needs_time = reply.offer == Offer::no_time && reply.wants_handback &&
                           reply.changes.held >= edition_.changes;
-  if (edition_.precedes_roster_of(reply) || reply.roster_version == edition_.roster_version ||
+  const bool afar = reply.own_scopes && reply.anchors != reply.directory.value().anchors;
+  const bool settled = afar && !timeless() && supply(lead()) != Supply::none;
+  if (edition_.precedes_roster_of(reply) ||
+      (reply.roster_version == edition_.roster_version && !settled) ||
       (failing() && reply.offer == Offer::time) || (desperate && needs_time))
     return adopt(reply);
   return std::nullopt;

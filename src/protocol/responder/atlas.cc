@@ -78,11 +78,14 @@ ScopeServers Atlas::servers_of_scopes(SiteId home, ScopeId region) const {
   return servers;
 }
 
+uint32_t Atlas::anchors_digest(const Site& site, bool all_anchors) const {
+  const uint32_t digest = digest_of(site, /*only_anchors=*/!all_anchors);
+  return roster_ == held_ ? digest : ~digest;
+}
+
 uint32_t Atlas::anchors_digest(SiteId site) const {
   const auto found = std::ranges::find(sites_, site, &Site::id);
-  if (found == sites_.end()) return 0;
-  const uint32_t digest = digest_of(*found, /*only_anchors=*/true);
-  return roster_ == held_ ? digest : ~digest;
+  return found == sites_.end() ? 0 : anchors_digest(*found, /*all_anchors=*/false);
 }
 
 // Rendezvous hashing: the servers that score lowest for this draw.
@@ -106,21 +109,23 @@ void Atlas::sort_sites_by_floor(SiteId from) {
   std::ranges::sort(sites_, {}, [](const Site& site) { return std::pair{site.floor, site.id}; });
 }
 
-void Atlas::list_servers(const Site& site, SiteId hosts_site, uint64_t draw, Directory& directory) {
+void Atlas::list_servers(const Site& site, SiteId hosts_site, uint64_t draw, bool all_anchors,
+                         Directory& directory) {
   directory.site_servers = static_cast<uint16_t>(site.servers.size());
   directory.floor = site.floor;
   directory.unmasked = roster_->sources_needed(site.id) == 1;
-  const auto chosen = drawn(site, draw, kListedServers);
+  directory.anchors = anchors_digest(site, all_anchors);
+  const auto chosen = drawn(site, draw, kListedServers, !all_anchors);
   directory.servers.reserve(chosen.size());
   for (const auto& [score, entry] : chosen)
     directory.servers.push_back(
-        {entry->id, entry->member->address_from(hosts_site), entry->anchor});
+        {entry->id, entry->member->address_from(hosts_site), entry->anchor || all_anchors});
 }
 
-Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw, bool crowd) {
+Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw, bool crowd, bool afar) {
   sort_sites_by_floor(hosts_site);
-  Directory directory{
-      .site = listed, .anchors = anchors_digest(listed), .host_poll = roster_->settings.host_poll};
+  const bool all_anchors = afar && roster_->settings.feature_level >= kOwnScopesLevel;
+  Directory directory{.site = listed, .host_poll = roster_->settings.host_poll};
   if (const Region* region = roster_->settings.region_of(hosts_site))
     directory.region = region->name;
   if (!roster_->settings.expected_widths.empty())
@@ -133,7 +138,7 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw, bool
   others.reserve(sites_.size());
   ptrdiff_t in_region = 0;
   for (const Site& site : sites_) {
-    if (site.id == listed) list_servers(site, hosts_site, draw, directory);
+    if (site.id == listed) list_servers(site, hosts_site, draw, all_anchors, directory);
     if (site.id == hosts_site) {
       directory.site_scope = true;
       continue;

@@ -29,7 +29,9 @@ class Atlas {
   // Some servers of `listed`, anchors first, for a host in `hosts_site`. Each `draw` gives its own
   // even choice, which changes as little as it can when members come and go.
   // A `crowd` gets its contacts from all servers, or it would swamp each site's few anchors.
-  Directory directory(SiteId listed, SiteId hosts_site, uint64_t draw, bool crowd = false);
+  // Where sites steer themselves, only their own servers know how many anchors the load needs. So
+  // a directory from `afar` calls every server an anchor, and the first to be asked corrects that.
+  Directory directory(SiteId listed, SiteId hosts_site, uint64_t draw, bool crowd, bool afar);
   // On the seeds of a host in `hosts_site`. `unheard` is as in Service.
   SeedReport report_on(std::span<const SeedHash> seeds, SiteId hosts_site,
                        const std::optional<std::vector<ServerId>>& unheard) const;
@@ -59,7 +61,9 @@ class Atlas {
   // Good until the next call.
   std::span<const Drawn> drawn(const Site& site, uint64_t draw, size_t most,
                                bool anchors_first = true);
-  void list_servers(const Site& site, SiteId hosts_site, uint64_t draw, Directory& directory);
+  void list_servers(const Site& site, SiteId hosts_site, uint64_t draw, bool all_anchors,
+                    Directory& directory);
+  uint32_t anchors_digest(const Site& site, bool all_anchors) const;
   static uint32_t digest_of(const Site& site, bool only_anchors);
   ScopeServers servers_of_scopes(SiteId home, ScopeId region) const;
   void sort_sites_by_floor(SiteId from);
