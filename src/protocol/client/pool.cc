@@ -12,6 +12,9 @@ namespace {
 // Waiting this long for a dead server adds under 2 µs to the half-width. A shorter wait would
 // mistake a server's scheduling delay for silence.
 constexpr Duration kShortestTimeout = 5ms;
+// A paced host waits a sixteenth of the pace for a reply. A queue of a quarter of that may be why
+// another didn't come, but a burst of a few milliseconds is not.
+constexpr int kPacePerQueue = 64;
 constexpr size_t kMostFavourites = 3;
 constexpr Duration kUsualPoll = Settings{}.host_poll;
 // A server is markedly worse if it adds more than the path's own noise to a half-width: half of the
@@ -450,7 +453,10 @@ Duration Pool::pace() const {
 }
 
 bool Pool::congested() const {
-  return last_wait_ > 2 * path_.unloaded() + kShortestTimeout && pace() > 0ns;
+  // A host that starts in a crowd may never have seen the path without its queue.
+  const Duration unloaded = std::min(path_.unloaded(), kPromisedHalfWidth);
+  const Duration paced = pace();
+  return paced > 0ns && last_wait_ > 2 * unloaded + std::max(kShortestTimeout, paced / kPacePerQueue);
 }
 
 Duration Pool::mark() const {
