@@ -80,16 +80,17 @@ void Schedule::end(const Round& round, Conditions conditions, LocalTime now) {
   period_ = conditions.period();
   // Hosts that all took up a longer period at once would leave a hole, and then come as a wave. So
   // each first takes one that is drawn from between the old and the new.
-  if (pace_ > 0ns && period_ > earlier_period_)
+  // Those that met a long queue have a draw of their own, and the queue needs the hole.
+  if (pace_ > 0ns && period_ > earlier_period_ && !met_a_long_queue(conditions))
     conditions.pace = earlier_period_ + scaled(period_ - earlier_period_, draw_);
   next_ = began_ + wanted_gap(conditions);
   owed_until_ = debt(conditions);
   // A paced host whose hop calls for a retry gets it whatever it owes, but a run of them doubles
   // the gaps, up to half a period.
   LocalTime allowed = owed_until_;
-  const bool steady = round.phase == Phase::steady && pace_ > 0ns;
-  if (steady) allowed = std::min(allowed, began_ + scaled(period_, kEarliest * (1 << retries_)));
-  retrying_ = steady && next_ - began_ < period_ / 2;
+  const bool may_retry = pace_ > 0ns && (round.phase == Phase::steady || hurries(conditions));
+  if (may_retry) allowed = std::min(allowed, began_ + scaled(period_, kEarliest * (1 << retries_)));
+  retrying_ = may_retry && next_ - began_ < period_ / 2;
   next_ = std::max(next_, allowed);
   if (is_silent(round.phase) && !is_silent(before_))
     next_ = std::min(next_, began_ + scaled(kLongestFirstRetry, 1 - kPacedSpread * draw_));
@@ -147,23 +148,36 @@ Duration Schedule::wanted_gap(const Conditions& conditions) const {
   return period;
 }
 
+// The least gap that the last round's trips call for.
+Duration Schedule::rest(const Conditions& conditions) const {
+  return (last_.phase == Phase::warming ? 2 : 1) * kTripsPerRequest * std::min(last_.requests, 2) *
+         conditions.round_trip;
+}
+
+bool Schedule::met_a_long_queue(const Conditions& conditions) const {
+  return conditions.pace > 0ns && got_time(last_.phase) && rest(conditions) > conditions.period() / 2;
+}
+
+// A span that is held back is of no use yet, so only a queue is a reason to wait.
+bool Schedule::hurries(const Conditions& conditions) const {
+  return last_.phase == Phase::warming &&
+         (conditions.pace == 0ns || last_.hop <= tolerated_hop(conditions));
+}
+
 // The rule for steady running: a host returns after a period, or as soon as drift would take its
 // hop past what it tolerates. It never comes late. See journal/one-schedule.md.
 Duration Schedule::steady_gap(const Conditions& conditions) const {
   const Duration period = conditions.period();
-  const bool paced = conditions.pace > 0ns;
-  const Duration room =
-      last_.phase == Phase::warming && !paced ? 0ns : tolerated_hop(conditions) - last_.hop;
-  const double periods_left = std::clamp(1.0 * room / (conditions.drift + 1ns), kEarliest, 2.0);
-  const Duration trips = (last_.phase == Phase::warming ? 2 : 1) * kTripsPerRequest *
-                         std::min(last_.requests, 2) * conditions.round_trip;
-  const Duration gap = std::clamp(trips, scaled(period, std::min(periods_left, 1.0)), period);
   // Hosts that met a long queue came together. If they all waited a period, they would meet again.
-  if (paced && trips > period / 2) {
+  if (met_a_long_queue(conditions)) {
     const Duration longest = std::min(period * 3 / 2, kLongestSilence);
     return longest - scaled(longest * 2 / 3, draw_);
   }
-  if (!paced) return scaled(gap, 1 + kSpread * (last_.missed ? 1 : draw_));
+  const Duration room = hurries(conditions) ? 0ns : tolerated_hop(conditions) - last_.hop;
+  const double periods_left = std::clamp(1.0 * room / (conditions.drift + 1ns), kEarliest, 2.0);
+  const Duration gap =
+      std::clamp(rest(conditions), scaled(period, std::min(periods_left, 1.0)), period);
+  if (conditions.pace == 0ns) return scaled(gap, 1 + kSpread * (last_.missed ? 1 : draw_));
   return std::min(scaled(gap, 1 + kPacedSpread * (draw_ - 0.5)),
                   std::max(gap, scaled(period, periods_left)));
 }

@@ -80,6 +80,9 @@ class Schedule {
  private:
   LocalTime debt(const Conditions& conditions) const;
   Duration wanted_gap(const Conditions& conditions) const;
+  Duration rest(const Conditions& conditions) const;
+  bool met_a_long_queue(const Conditions& conditions) const;
+  bool hurries(const Conditions& conditions) const;
   Duration steady_gap(const Conditions& conditions) const;
 
   Round last_{Phase::vetting};

@@ -28,6 +28,8 @@ constexpr int kPeriodsPerTour = 32;
 // Among thousands of hosts, a few lost packets make shorter runs all the time.
 constexpr uint8_t kSilencesOfACut = 4;
 constexpr Duration kFailed = 2h;
+// Round trips that were so many times longer than a new one had met a queue.
+constexpr int kQueueOverTrip = 4;
 
 constexpr auto works = [](const Source& source) {
   return !source.failed() && source.usual_trip > 0ns;
@@ -38,8 +40,26 @@ void note_trip(Source& source, Duration before) {
   const Duration trip = source.round_trip;
   Duration& usual = source.usual_trip;
   const Duration most = std::max(2 * usual, before);
-  if (trip < usual / 4) usual = 0ns;  // that was a queue
+  if (trip < usual / kQueueOverTrip) usual = 0ns;
   usual += usual == 0ns ? trip : (std::min(trip, most) - usual) / (trip < usual ? 2 : 4);
+}
+
+// The mean of what the servers have named, other than 0. Paced rounds are far apart, so of paced
+// servers only those of the latest round count.
+Duration mean_named(std::span<const Source> sources, auto named) {
+  LocalTime latest = LocalTime::min();
+  for (const Source& source : sources) {
+    if (named(source) > 0ns) latest = std::max(latest, source.heard);
+  }
+  Duration sum{};
+  int count = 0;
+  for (const Source& source : sources) {
+    const Duration value = named(source);
+    if (value == 0ns || (source.pace_us > 0 && source.heard + kUsualPoll < latest)) continue;
+    sum += value;
+    ++count;
+  }
+  return sum / std::max(count, 1);
 }
 
 bool is_split(const Ballot& ballot, SiteId site) {
@@ -226,6 +246,8 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   const Duration before =
       std::exchange(source.round_trip, std::max(round_trip - Duration{reply.queued_ns}, 1ns));
   if (!gave_time) return rebooted;
+  const bool paced = reply.pace_us > 0;
+  if (paced && source.round_trip < path_.least() / kQueueOverTrip) forget_queue(round_trip);
   note_trip(source, before);
   trusted_floor_ = ballot.trust().floor(floor());
   source.lead = reply.lead();
@@ -243,12 +265,24 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
     const Duration whole = std::max(parts.total() - passing_[scope], 0ns);
     source.own[scope] = {whole, whole - parts.hop - parts.poll_age};
   }
-  if (favourite || path_.last() == 0ns) path_.add(source.round_trip);
+  if (favourite || paced || path_.last() == 0ns) path_.add(source.round_trip);
   // A server that has its time from another site counts all of its width as geography.
   const bool first = good(ballot) == (source.good(ballot) ? 1 : 0);
   const Duration geography = reply.times[source.lead].parts.unpacked().geography;
   geography_ = first ? geography : std::min(geography_, geography);
   return rebooted;
+}
+
+// A crowd's queue has gone, so its delays and losses say nothing of the servers. A paced host
+// probes too seldom to find that out, and would stay with whichever it had met first afterwards.
+void Pool::forget_queue(Duration round_trip) {
+  for (Source& source : sources_) {
+    if (source.asked) continue;
+    source.usual_trip = 0ns;
+    source.misses = 0;
+  }
+  waits_ = {};
+  time_reply(round_trip);
 }
 
 void Pool::hear_late() {
@@ -440,16 +474,13 @@ Duration Pool::longest_way() const {
   return visit_best(raise) > 0 ? longest : kFailed;
 }
 
+// Servers that give no time lose their turns. But their silence may be the worst of queues, and a
+// crowd waits for a cluster that starts, so neither ends a pace.
 Duration Pool::pace() const {
-  Duration sum{};
-  int count = 0;
-  // Silence may be the worst of queues, so it ends no pace.
-  for (const Source& source : silent() ? sources() : favourites()) {
-    if (source.pace_us == 0 || alone_is_busy(source)) continue;
-    sum += source.pace_us * 1us;
-    ++count;
-  }
-  return std::min(sum / std::max(count, 1), kSlowestPace);
+  const auto named = [this](const Source& source) -> Duration {
+    return source.pace_us == 0 || alone_is_busy(source) ? 0us : source.pace_us * 1us;
+  };
+  return std::min(mean_named(timeless() ? sources() : favourites(), named), kSlowestPace);
 }
 
 bool Pool::congested() const {
@@ -460,9 +491,8 @@ bool Pool::congested() const {
 }
 
 Duration Pool::mark() const {
-  Duration sum{};
-  for (const Source& source : favourites()) sum += Duration{source.mark_ns};
-  return sum / std::max<ptrdiff_t>(std::ranges::count_if(favourites(), &Source::mark_ns), 1);
+  return mean_named(pace() > 0ns ? sources() : favourites(),
+                    [](const Source& source) { return Duration{source.mark_ns}; });
 }
 
 Scope Pool::lead() const {
