@@ -27,7 +27,7 @@ constexpr double kCredit = 1.5;
 constexpr double kPacedCredit = 4;
 
 constexpr double kEarliest = 0.125;  // of a period
-constexpr int kMostDoublings = 2;    // of that, in a run of retries
+constexpr int kMostRetries = 3;      // whose gaps double from that to the whole
 // A host also waits so many round trips for each request, or twice as many at a start. Queues
 // lengthen those, so hosts that are all too wide at once slow down before any server tells them to.
 constexpr int kTripsPerRequest = 12;
@@ -67,7 +67,7 @@ void Schedule::begin(LocalTime now, double draw) {
       last_.missed || pace_ > 0ns
           ? owed_until_
           : std::min(paid_until_ + scaled(now - began_, kRequestsPerPeriod / kAllowance), now);
-  retries_ = retrying_ ? std::min(retries_ + 1, kMostDoublings) : 0;
+  retries_ = retrying_ ? std::min(retries_ + 1, kMostRetries) : 0;
   earlier_period_ = period_;
   began_ = now;
   due_by_ = kNever;
@@ -86,7 +86,7 @@ void Schedule::end(const Round& round, Conditions conditions, LocalTime now) {
   next_ = began_ + wanted_gap(conditions);
   owed_until_ = debt(conditions);
   // A paced host whose hop calls for a retry gets it whatever it owes, but a run of them doubles
-  // the gaps, up to half a period.
+  // the gaps until the debt counts again.
   LocalTime allowed = owed_until_;
   const bool may_retry = pace_ > 0ns && (round.phase == Phase::steady || hurries(conditions));
   if (may_retry) allowed = std::min(allowed, began_ + scaled(period_, kEarliest * (1 << retries_)));
@@ -174,12 +174,10 @@ Duration Schedule::steady_gap(const Conditions& conditions) const {
     return longest - scaled(longest * 2 / 3, draw_);
   }
   const Duration room = hurries(conditions) ? 0ns : tolerated_hop(conditions) - last_.hop;
-  const double periods_left = std::clamp(1.0 * room / (conditions.drift + 1ns), kEarliest, 2.0);
-  const Duration gap =
-      std::clamp(rest(conditions), scaled(period, std::min(periods_left, 1.0)), period);
-  if (conditions.pace == 0ns) return scaled(gap, 1 + kSpread * (last_.missed ? 1 : draw_));
-  return std::min(scaled(gap, 1 + kPacedSpread * (draw_ - 0.5)),
-                  std::max(gap, scaled(period, periods_left)));
+  const double share = std::clamp(1.0 * room / (conditions.drift + 1ns), kEarliest, 1.0);
+  const Duration gap = std::clamp(rest(conditions), scaled(period, share), period);
+  if (conditions.pace > 0ns) return scaled(gap, 1 + kPacedSpread * (draw_ - 0.5));
+  return scaled(gap, 1 + kSpread * (last_.missed ? 1 : draw_));
 }
 
 // Only luck can beat a host's best hop, so without that it doesn't try. Nor does it let a site of
