@@ -43,6 +43,49 @@ TEST(ColdHosts, AskOneSeedAndThenTheirOwnSite) {
   EXPECT_LE(world.requests_to_other_sites(), kHosts);
 }
 
+TEST(ColdHosts, LaterAskDifferentSeedsAtDifferentTimes) {
+  ManySeeds world;
+  world.start_hosts();
+  world.run(1s);
+  for (FakeServer& server : world.servers) server.requests = 0;
+  for (int second = 0; second < 60; ++second) {
+    const uint64_t before = world.requests_to_other_sites();
+    world.run(1s);
+    EXPECT_LT(world.requests_to_other_sites() - before, kHosts / 5) << second;
+  }
+  EXPECT_GE(world.requests_to_other_sites(), kHosts);
+  for (size_t n = 3; n < world.servers.size(); ++n) EXPECT_LT(world.servers[n].requests, kHosts / 5);
+}
+
+// Site a has eight servers, of which the first three are anchors. The only seed is in site b.
+struct FarSeed : World {
+  FarSeed() {
+    add_servers("a", 8);
+    add_servers("b", 3);
+    for (size_t n = 0; n < 3; ++n) servers[n].anchor = true;
+    change_settings([](Settings& settings) { settings.feature_level = kFeatureLevel; });
+    add_hosts("a", 4 * kHosts);
+    set_seeds({8});
+  }
+  uint64_t requests_to(size_t first, size_t end) const {
+    uint64_t sum = 0;
+    for (size_t n = first; n < end; ++n) sum += servers[n].requests;
+    return sum;
+  }
+};
+
+TEST(ColdHosts, SpreadOverTheirSiteUntilItsOwnServersNameTheAnchors) {
+  FarSeed world;
+  for (size_t n = 0; n < 8; ++n) world.servers[n].reachable = false;
+  world.run(20ms);
+  EXPECT_GT(world.requests_to(3, 8), world.requests_to(0, 3));
+  for (FakeServer& server : world.servers) server.reachable = true;
+  world.run(2s);
+  for (FakeServer& server : world.servers) server.requests = 0;
+  EXPECT_TRUE(healthy(world.run(2s)));
+  EXPECT_LT(world.requests_to(3, 8), world.requests_to(0, 3) / 20);
+}
+
 TEST(ColdHosts, SpareTheSeedsOfAClusterThatStartsWithThem) {
   ManySeeds world;
   for (FakeServer& server : world.servers) {

@@ -173,6 +173,81 @@ TEST(Crowds, ThatLoseTheirSiteLeaveOverTwoRounds) {
   for (const auto& [rounds, count] : leavers) EXPECT_LT(count, kHosts * 6 / 10) << rounds;
 }
 
+TEST(Crowds, ThatLoseTheirSiteLoseNoRoundToOneSilentContact) {
+  Crowd world;
+  for (const char name : {'a', 'b'}) {
+    for (FakeServer& server : world.site(name)) server.up = false;
+  }
+  std::vector<uint64_t> at_home;
+  for (const FakeHost& host : world.hosts) at_home.push_back(host.agent.counts().rounds);
+  std::map<size_t, uint64_t> rounds_to_leave;
+  world.on_reply = [&](const World::Packet& reply) {
+    rounds_to_leave.try_emplace(reply.host,
+                                world.hosts[reply.host].agent.counts().rounds - at_home[reply.host]);
+  };
+  world.run(4s);
+  ASSERT_EQ(rounds_to_leave.size(), kHosts);
+  // Up to three find the site silent, half of the hosts sit out the next, and one asks.
+  for (const auto& [host, rounds] : rounds_to_leave) ASSERT_LE(rounds, kRoundsToFail + 2);
+}
+
+TEST(Crowds, MakeUpForOneLateReplyWithinTheRound) {
+  Crowd world;
+  const auto rounds_in = [&](Duration length) {
+    const uint64_t before = world.total(&AgentCounts::rounds);
+    world.run(length);
+    return world.total(&AgentCounts::rounds) - before;
+  };
+  const uint64_t calm = rounds_in(1s);
+  const uint64_t follow_ups = world.total(&AgentCounts::follow_ups);
+  world.servers[0].detour = 1ms;
+  EXPECT_LT(rounds_in(1s), calm * 6 / 5);
+  EXPECT_GT(world.total(&AgentCounts::follow_ups), follow_ups + kHosts / 4);
+}
+
+TEST(Crowds, SendNoThirdRequestIfAllRepliesAreLate) {
+  Crowd world;
+  const uint64_t rounds = world.total(&AgentCounts::rounds);
+  for (FakeServer& server : world.site('a')) server.detour = 1ms;
+  const uint64_t requests = world.run(2s).requests;
+  EXPECT_LT(requests, (world.total(&AgentCounts::rounds) - rounds) * 9 / 4);
+}
+
+// A full queue delays all packets alike, as a long route does.
+TEST(Crowds, ThatStartInAQueueAreNarrowAndSpreadOutOnceItIsGone) {
+  Crowd world;
+  for (FakeServer& server : world.site('a')) server.detour = 40ms;
+  world.add_hosts("a", kHosts);
+  world.run(3s);
+  for (FakeServer& server : world.site('a')) server.detour = 0ms;
+  world.run(kLongestSilence + 1s);
+  for (const FakeHost& host : world.hosts | std::views::drop(kHosts)) {
+    const auto span = world.span(host, Scope::site);
+    ASSERT_TRUE(span);
+    ASSERT_LT(span->half_width(), 2ms);
+  }
+  world.count_afresh();
+  world.run(5s);
+  for (const FakeServer& server : world.site('a'))
+    EXPECT_GT(server.requests, world.requests_to('a') / 5);
+}
+
+TEST(Crowds, KeepTheirPaceWhileTheClusterStarts) {
+  World world;
+  for (const char* site : {"a", "b"}) world.add_servers(site, 8);
+  for (FakeServer& server : world.servers) {
+    server.has_time = false;
+  }
+  world.add_hosts("a", kHosts);
+  world.run(1s);
+  for (FakeServer& server : world.servers) server.cost = 5ms;
+  world.run(1s);
+  // Each has now heard a pace from some of its servers, and not yet from those whose turn is next.
+  const uint64_t rounds = world.total(&AgentCounts::rounds);
+  world.run(2 * kLongestSilence);
+  EXPECT_LT(world.total(&AgentCounts::rounds) - rounds, kHosts * 11 / 4);
+}
+
 TEST(Crowds, AsGuestsLeaveTheExtraRequestsToTheWidest) {
   Crowd world;
   for (FakeServer& server : world.site('a')) server.up = false;

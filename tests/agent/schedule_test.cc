@@ -82,6 +82,18 @@ TEST_F(Scheduling, HostsThatMetOneQueueSpreadOverAWholePeriod) {
   EXPECT_NEAR(steady(10ms, 0.999) / 1ms, 500, 1);
 }
 
+TEST_F(Scheduling, HostsThatMetOneQueueDoSoAtTheirFirstPaceToo) {
+  conditions.pace = 2s;
+  conditions.round_trip = 80ms;
+  EXPECT_NEAR(gap_after({Phase::warming, 2, false, 40ms}, 0.1) / 1ms, 2333, 1);
+}
+
+TEST_F(Scheduling, APacedHostThatHoldsASpanBackReturnsSoonUnlessItsHopWasLong) {
+  settle(200ms, 2s);
+  EXPECT_EQ(gap_after({Phase::warming, 2, false, kMark}), 250ms);
+  EXPECT_GT(gap_after({Phase::warming, 4, false, 10ms}), 1s);
+}
+
 TEST_F(Scheduling, APacedHostTakesNoMoreThanALongerPaceCanMakeUpFor) {
   for (const Phase phase : kPhases) {
     if (phase == Phase::vetting) continue;
