@@ -54,7 +54,8 @@ TEST(ColdHosts, LaterAskDifferentSeedsAtDifferentTimes) {
     EXPECT_LT(world.requests_to_other_sites() - before, kHosts / 5) << second;
   }
   EXPECT_GE(world.requests_to_other_sites(), kHosts);
-  for (size_t n = 3; n < world.servers.size(); ++n) EXPECT_LT(world.servers[n].requests, kHosts / 5);
+  for (size_t n = 3; n < world.servers.size(); ++n)
+    EXPECT_LT(world.servers[n].requests, kHosts / 5);
 }
 
 // Site a has eight servers, of which the first three are anchors. The only seed is in site b.

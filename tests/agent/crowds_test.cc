@@ -182,8 +182,8 @@ TEST(Crowds, ThatLoseTheirSiteLoseNoRoundToOneSilentContact) {
   for (const FakeHost& host : world.hosts) at_home.push_back(host.agent.counts().rounds);
   std::map<size_t, uint64_t> rounds_to_leave;
   world.on_reply = [&](const World::Packet& reply) {
-    rounds_to_leave.try_emplace(reply.host,
-                                world.hosts[reply.host].agent.counts().rounds - at_home[reply.host]);
+    rounds_to_leave.try_emplace(
+        reply.host, world.hosts[reply.host].agent.counts().rounds - at_home[reply.host]);
   };
   world.run(4s);
   ASSERT_EQ(rounds_to_leave.size(), kHosts);

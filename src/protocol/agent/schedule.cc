@@ -155,7 +155,8 @@ Duration Schedule::rest(const Conditions& conditions) const {
 }
 
 bool Schedule::met_a_long_queue(const Conditions& conditions) const {
-  return conditions.pace > 0ns && got_time(last_.phase) && rest(conditions) > conditions.period() / 2;
+  return conditions.pace > 0ns && got_time(last_.phase) &&
+         rest(conditions) > conditions.period() / 2;
 }
 
 // A span that is held back is of no use yet, so only a queue is a reason to wait.

@@ -487,7 +487,8 @@ bool Pool::congested() const {
   // A host that starts in a crowd may never have seen the path without its queue.
   const Duration unloaded = std::min(path_.unloaded(), kPromisedHalfWidth);
   const Duration paced = pace();
-  return paced > 0ns && last_wait_ > 2 * unloaded + std::max(kShortestTimeout, paced / kPacePerQueue);
+  return paced > 0ns &&
+         last_wait_ > 2 * unloaded + std::max(kShortestTimeout, paced / kPacePerQueue);
 }
 
 Duration Pool::mark() const {
