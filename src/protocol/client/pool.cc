@@ -471,7 +471,7 @@ Duration Pool::longest_way() const {
       longest =
           std::max(longest, whole - pins + std::max(source.round_trip, source.usual_trip) / 2);
   };
-  return visit_best(raise) > 0 ? longest : kFailed;
+  return visit_best(raise) == needed() ? longest : kFailed;
 }
 
 // Servers that give no time lose their turns. But their silence may be the worst of queues, and a
