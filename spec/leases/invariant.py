@@ -168,6 +168,8 @@ def of_request(s: State, request: Request) -> Facts:
         "its pin is above all base reads": Implies(unborn, And(
             pin.low >= s.reads.highest_base,
             Implies(Not(s.pins.has_line), is_above))),
+        "its pin was near": And(request.date <= world.cluster, pin.high <= (
+            world.cluster + SPREAD + PARTING * (world.cluster - request.date))),
         "no frame has followed its closing claim": Implies(
             And(unborn, request.closed), And(has_no_line(s), is_above))}
     return {"no request is of a later era": request.era <= world.era,

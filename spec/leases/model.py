@@ -175,6 +175,7 @@ class Request:
     """For a birth."""
     era: Real
     at: Real
+    date: Real  # a lower edge of cluster time
     pin: Span
     closed: Bool
     offset: Real  # the least that its pin needs
@@ -307,7 +308,7 @@ class Model:
             request.offset <= entry.offset, request.tether == entry.tether,
             self.unless("birth_ignores_tether", request.grant <= entry.grant)]
         s = self.commit(s, replace(entry, entered=True, has_bound=entry.tether != 0,
-                                   bound=entry.grant))
+                                   bound=entry.grant, was_near=True, near_at=request.date))
         pin = request.pin.aged(s.world.at - request.at)
         pins = self.with_base(self.with_new_line(s, pin), pin, True)
         return replace(s, pins=pins)
@@ -400,7 +401,8 @@ class Model:
                        new.pin.padded(new.offset).covers(cluster),
                        Implies(new.tether != 0, new.pin.padded(new.grant).covers(region)),
                        Implies(s.term.closed, self.is_above_floor(cluster, s))]
-        self.requests.append(replace(new, era=s.world.era, at=s.world.at, closed=s.term.closed))
+        self.requests.append(replace(new, era=s.world.era, at=s.world.at, date=cluster.low,
+                                     closed=s.term.closed))
         return s
 
     # The scope's steerer.

@@ -19,6 +19,7 @@ void ScopeFloor::raise(const ScopeFloor& other) {
   if (other.saved_horizon > saved_horizon) lead = other.lead;
   saved_horizon = std::max(saved_horizon, other.saved_horizon);
   hold = std::max(hold, other.hold);
+  framed_in = std::max(framed_in, other.framed_in);
 }
 
 const ScopeEntry* ScopeTable::find(ScopeKey key) const {

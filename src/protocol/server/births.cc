@@ -56,15 +56,20 @@ std::optional<TetherRequest> first_pins(ScopeKey key, const std::vector<ProbeRep
   if (!first) return std::nullopt;
   Birth birth{.horizon = first->horizon, .hold = first->hold};
   Duration need{};
+  Witnesses readable;
+  ClusterTime earliest = ClusterTime::max();
   for (const Row& row : first->timelines.front().rows) {
     birth.pins.push_back({row.anchor, row.at, row.pin, row.reserve});
     need = std::max(need, need_of(row.pin, wider.tethered.at(row.at.oscillator), permit));
+    if (row.pin.half_width() <= permit.era.refuse) readable.add(row.site, row.anchor, *own);
+    earliest = std::min(earliest, wider.cluster.at(row.at.oscillator).earliest);
   }
   return TetherRequest{.key = key,
                        .era = permit.era.id,
                        .wider = wider.tethered_to,
                        .grant = grant_for(need),
-                       .birth = std::move(birth)};
+                       .birth = std::move(birth),
+                       .near_at = readable.enough() ? std::optional{earliest} : std::nullopt};
 }
 
 // A scope's own probes are answered with these. The cluster's are answered with all links.

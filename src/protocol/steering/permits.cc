@@ -138,7 +138,8 @@ void list_old_scopes(Past past, const Roster& roster, const ScopeTable& table, F
 void take_birth(const TetherRequest& request, Frame& next) {
   const Tether tether{.wider = request.wider, .grant = request.grant, .bound = request.grant};
   std::erase_if(next.permits->scopes, [&](const auto& scope) { return scope.key == request.key; });
-  next.permits->scopes.push_back({.key = request.key, .tether = tether, .birth = request.birth});
+  next.permits->scopes.push_back(
+      {.key = request.key, .tether = tether, .birth = request.birth, .near_at = request.near_at});
 }
 
 void renew_permits(const History& history, const std::vector<TetherRequest>& requests,
