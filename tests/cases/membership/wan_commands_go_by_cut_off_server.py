@@ -1,9 +1,8 @@
 """Right: while a majority runs, changes are confirmed and kept, and `status` shows the last one
 (O5, O8), also in the middle of an upgrade from 0.6.0 (docs/upgrades.md).
-Trigger: the operator reaches the servers at their `wan_address`. s1 has been upgraded, and has
-steered for a while. Then it is cut off from s2 and s3, but not from the operator. In the control
-the servers have no `wan_address`. Only at feature level 4 does an upgraded server steer beside
-older ones."""
+Trigger: the operator reaches the servers at their `wan_address`. s1 has been upgraded. After a
+change it is cut off from s2 and s3, but not from the operator. In the control the servers have no
+`wan_address`."""
 
 import json
 import os
@@ -50,7 +49,7 @@ with World(relayed=True) as w:
     w.argv["s1"][0] = BIN / "spanclock-server"
     w.start("s1")
     w.healthy()
-    must("steer", "transfer", "s1")
+    must("steer", "transfer", "s3")
     must("settings", "set", "--poll-ms", 150)
     must("steer", "transfer", "s2")
     w.healthy()

@@ -1,8 +1,7 @@
 """Right: servers may all move at once (docs/runbook.md), also in the middle of an upgrade, and
 commands then go on (O5).
-Trigger: an upgraded server has steered, and a change was noted. Then all move, and a server of
-0.6.0 steers. In the control they restart in place. Only at feature level 4 does an upgraded server
-steer beside older ones."""
+Trigger: one server has been upgraded, and a change was noted. Then all move, and a server of
+0.6.0 steers. In the control they restart in place."""
 
 import os
 import sys
@@ -22,7 +21,7 @@ with World() as w:
     w.argv["s1"][0] = BIN / "spanclock-server"
     w.start("s1")
     w.healthy()
-    for words in (("steer", "transfer", "s1"), ("settings", "set", "--poll-ms", 150)):
+    for words in (("steer", "transfer", "s3"), ("settings", "set", "--poll-ms", 150)):
         if w.admin(*words).returncode:
             sys.exit(2)
     time.sleep(1)
