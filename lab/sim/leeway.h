@@ -125,6 +125,7 @@ class Leeway {
   bool keeps_spans(SiteIndex at, Scope scope) const;
   bool hears_the_cluster(SiteIndex at, Scope scope) const;
   void lose(SiteIndex at, Scope scope);
+  void restart_resumes(const Strike& strike, RunTime now);
   void follow_resume(SiteIndex at, Scope scope);
   bool may_have_forgotten(SiteIndex at, Scope scope) const;
   Duration with_base_pins(SiteIndex at, Scope scope, Duration by_spans) const;
