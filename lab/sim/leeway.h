@@ -36,6 +36,7 @@ class Leeway {
   void on_situation(const Situation& situation);
   void on_strike(size_t number, const Strike& strike);
   void on_settings(const Settings& settings);  // of the newest frame
+  void on_roster(const Roster& roster);        // that any server gives its hosts
   void on_new_era();                           // which owes the old one no width
   // At 0, and then every few milliseconds. `waiting`: `status` names a command, or counts down.
   void advance(RunTime now, bool waiting);
@@ -142,7 +143,8 @@ class Leeway {
   std::vector<Census> census_;  // by site
   std::vector<std::string> unmasked_;
   std::vector<Region> regions_;
-  std::set<std::string> past_regions_;  // the names that earlier settings had
+  Roster newest_;
+  std::set<std::string> past_regions_;  // the names that earlier rosters had
   // Those of the last 3 s, each with its end once that is known.
   std::deque<std::pair<Situation, std::optional<RunTime>>> situations_;
   std::map<size_t, Strike> strikes_;           // in force, or ended in the last 3 s

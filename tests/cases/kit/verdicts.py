@@ -7,7 +7,7 @@ from pathlib import Path
 from subprocess import Popen
 from typing import Any, NoReturn
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "support"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "support"))
 from check import LATE  # noqa: E402
 
 # A crash or a wrong read may be what made a case wide, and no stall excuses those. Each of these
