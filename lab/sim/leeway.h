@@ -87,6 +87,7 @@ class Leeway {
     bool forgot = false;    // in this trouble, it went unsteered while servers stopped or changed
     Duration usual{};       // its half-width there, by the network
     bool outdated = false;  // the cluster has begun an era, of which it may have yet to hear
+    bool newborn = false;   // it has heard, and so starts as narrow as at its founding
     bool lost = false;      // it may have no span to go on from, and so may refuse reads
     std::optional<RunTime> returned;  // since when it has had all that it needs to resume
   };
