@@ -35,7 +35,8 @@ Its spans have no expiry, and may lie any distance from the cluster's time. Thre
 | Forbid resumes for 17 minutes after the step | A span that is renewed keeps its best edges, and an edge from level 4 may stay the best for as long as the scope is far off. |
 | **Mark each scope until a tie shows it within the offset** | A tie bounds all earlier pins, so they are base pins from then on. It takes a second in the usual case. |
 
-A steerer goes by its list of voters and not by the roster's level, since it can be handed a generation by a rival's join without ever seeing the roster.
+A steerer goes by a mark on its generation and not by the roster's level, since it can be handed a generation by a rival's join without ever seeing the roster.
+I first put the mark in the list of voters. A late server of 0.6.0 could then decode no roster at all, and so never learnt that it needed upgrading. Now only joins are closed to it.
 
 ## What the model said
 

@@ -123,10 +123,10 @@ TEST(VoterList, ARegionOutlivesAnyOneSiteWhileTwoServersAreLeft) {
 }
 
 TEST(VoterList, ARegionThatIsTheWholeClusterGoesByAMajorityOfServers) {
-  EXPECT_EQ(list_of({9, 3}, 0), (VoterList{.servers = between(1, 12), .upgraded = true}));
+  EXPECT_EQ(list_of({9, 3}, 0), VoterList{between(1, 12)});
 }
 
-TEST(VoterList, NoUpgradedListPassesForOneOfRelease060) {
+TEST(VoterList, SmallListsAreThoseOfRelease060AndNoOtherPassesForOne) {
   struct Released {
     Ids servers;
     ServerId outsider = 0;
@@ -136,11 +136,12 @@ TEST(VoterList, NoUpgradedListPassesForOneOfRelease060) {
   for (const Sizes& sizes : layouts(12)) {
     const VoterList list = list_of(sizes);
     EXPECT_EQ(decode<VoterList>(encode(list)), list);
-    EXPECT_FALSE(decode<Released>(encode(list)));
+    EXPECT_EQ(decode<Released>(encode(list)).has_value(), list.is_plain());
   }
-  const VoterList released{.servers = between(1, 4), .outsider = kOutsider};
-  EXPECT_EQ(decode<Released>(encode(released)).value().outsider, kOutsider);
-  EXPECT_EQ(decode<VoterList>(encode(released)), released);
+  for (const Sizes& sizes : {Sizes{1}, {2}, {3}, {4}, {6}, {2, 2}, {3, 3}}) {
+    const VoterList list = list_of(sizes);
+    EXPECT_EQ(list, (VoterList{list.servers, list.servers.size() % 2 == 0 ? kOutsider : 0}));
+  }
 }
 
 }  // namespace

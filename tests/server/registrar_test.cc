@@ -94,7 +94,7 @@ TEST_F(RenamingRegions, OneWaitsOnlyWhileHundredsOfEndedOnesCrowdTheTable) {
 TEST_F(Registering, ATableOfLevelFourGetsNewVotersAndStaysEndlessUntilEachScopeIsNear) {
   revise();
   table.upgraded = false;
-  for (ScopeEntry& one : table.entries) one.electorate.voters.upgraded = false;
+  for (ScopeEntry& one : table.entries) one.electorate.upgraded = false;
   ScopeReport near = report("a");
   near.near = true;
   revise({near});

@@ -14,6 +14,7 @@ class Leases : public AnchorReplies {
  protected:
   Leases() : own(std::make_shared<Roster>(roster.of_scope(site.scope, site.id))) {
     electorate = {{1, 1}, VoterList::weighted({{id(1), id(2), id(3)}}, 0)};
+    electorate.upgraded = true;
     framer.set_roster(own);
     restart_voters();
     take_over();
@@ -187,6 +188,17 @@ TEST_F(Leases, AScopeFromAnEarlierEraIsClosedBeforeItsBirthAndItsVotersForget) {
   take_over();
   claimant->on_probe();
   EXPECT_TRUE(claimant->to_go_on(era.id, electorate.all()).value().blind);
+}
+
+TEST(Join, OfAnUpgradedGenerationHasNoKeyThatRelease060Knows) {
+  Join join{.key = {Scope::site, 7}};
+  for (const bool upgraded : {false, true}) {
+    join.electorate.upgraded = upgraded;
+    const Bytes bytes = encode(join);
+    EXPECT_EQ(decode<Join>(bytes).value().electorate, join.electorate);
+    EXPECT_EQ(decode<ScopeKey>(ByteView(bytes).first(encoded_size(join.key))).has_value(),
+              !upgraded);
+  }
 }
 
 // A voter would save a seat for it, and could then decode none of its votes.

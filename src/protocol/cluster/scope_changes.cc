@@ -62,7 +62,8 @@ ServerId outsider_for(const Wanted& scope, const Roster& roster, ServerId presen
 }
 
 void change(Electorate& electorate, VoterList voters, Generation next) {
-  if (voters == electorate.voters) return;
+  if (voters == electorate.voters && (electorate.upgraded || voters.empty())) return;
+  electorate.upgraded = true;
   if (!electorate.joint()) {
     electorate.old = electorate.voters;
     electorate.old_since = electorate.generation;

@@ -45,7 +45,7 @@ VoterList VoterList::weighted(const std::vector<std::vector<ServerId>>& sites, S
     unit = std::gcd(unit, each);
   }
   if (unit == 0) return {};
-  VoterList list{.upgraded = true};
+  VoterList list;
   for (const auto& [server, own] : votes) {
     list.servers.push_back(server);
     list.votes.push_back(static_cast<uint16_t>(own / unit));
@@ -79,7 +79,7 @@ bool VoterList::is_full_roll(const std::vector<ServerId>& voters) const {
 }
 
 VoterList VoterList::without(const std::vector<ServerId>& down) const {
-  VoterList left{.upgraded = upgraded};
+  VoterList left;
   for (size_t n = 0; n < servers.size(); ++n) {
     if (has(down, servers[n])) continue;
     left.servers.push_back(servers[n]);

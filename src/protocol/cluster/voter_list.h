@@ -15,8 +15,6 @@ struct VoterList {
   ServerId outsider = 0;          // from another site or region. 0: none
   std::vector<uint16_t> votes;    // of each of `servers`. Empty: one each
   uint32_t outsider_votes = 1;
-  // Release 0.6.0 can't decode such a list, so all its steerers keep to permits and leases.
-  bool upgraded = false;
 
   // Two thirds of the servers' votes are a quorum, and so is more than a third with the outsider.
   // A site has at most three times the votes of a site of one server, so that a region outlives any
@@ -36,14 +34,15 @@ struct VoterList {
   VoterList without(const std::vector<ServerId>& down) const;
 
   bool operator==(const VoterList&) const = default;
-  // Release 0.6.0 must fail to decode an upgraded list, where a later field would let it miscount.
+  // A plain list is encoded as by release 0.6.0. That release fails to decode any other, where a
+  // later field would have let it miscount.
   void fields(auto& visit) {
     constexpr ServerId kVotesFollow = ~ServerId{0};
     // NOLINTNEXTLINE(misc-const-correctness): a decoder changes it
-    ServerId first = upgraded ? kVotesFollow : outsider;
+    ServerId first = is_plain() ? outsider : kVotesFollow;
     visit(servers, first);
     if (first == kVotesFollow) {
-      visit(outsider, votes, outsider_votes, upgraded);
+      visit(outsider, votes, outsider_votes);
     } else if (first != outsider) {
       outsider = first;
     }
