@@ -13,10 +13,8 @@ variant() {
     -DSPANCLOCK_PRECOMPILE=ON -DCMAKE_CXX_COMPILER_LAUNCHER= "${@:3}"
 }
 
-# compile FOLDER [TARGET...]: goes on after an error, so that all else can still be tested.
-compile() { cmake --build "$1" ${2:+--target} "${@:2}" -- -k 0; }
-
-# A new build/ first gets what a user's does, which is no tests.
+# A new build/ first gets what a user's does, which is no tests. It compiles each source by itself,
+# and the other builds are unity builds.
 stage_build() {
   local options=(-S . -B build -G Ninja --log-level=WARNING -DSPANCLOCK_JAVA=ON
     -DCMAKE_COMPILE_WARNING_AS_ERROR=ON) status=0
@@ -24,31 +22,31 @@ stage_build() {
     cmake "${options[@]}" -DSPANCLOCK_TESTS=OFF && ./dev build java || status=1
   fi
   cmake "${options[@]}" -DSPANCLOCK_TESTS=ON
-  compile build
+  cmake --build build -- -k 0  # it goes on after an error, so that all else can still be tested
   return $status
 }
 
 stage_build_asan() {
   variant asan '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=address,undefined
-  compile build-ci/asan
+  .ci/unity.py build-ci/asan
 }
 
 # stage_build_ubsan TARGET...
 stage_build_ubsan() {
   variant ubsan '-O2 -gline-tables-only' -DSPANCLOCK_SANITIZE=undefined
-  compile build-ci/ubsan "$@"
+  .ci/unity.py build-ci/ubsan "$@"
 }
 
 # stage_build_tsan TARGET...
 stage_build_tsan() {
   variant tsan '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=thread
-  compile build-ci/tsan "$@"
+  .ci/unity.py build-ci/tsan "$@"
 }
 
 # stage_build_fuzz TARGET...
 stage_build_fuzz() {
   variant fuzz '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=fuzzer-no-link,address,undefined
-  compile build-ci/fuzz "$@"
+  .ci/unity.py build-ci/fuzz "$@"
 }
 
 stage_build_planted() { tests/planted/run.py build; }
@@ -60,7 +58,7 @@ build_release() {
   mkdir -p "$folder/source"
   git archive "$2" | tar -xC "$folder/source"
   cmake -S "$folder/source" -B "$folder/build" -G Ninja -DSPANCLOCK_TESTS=OFF
-  compile "$folder/build"
+  .ci/unity.py "$folder/build"
   cpack --config "$folder/build/package/spanclock.cpack" -B "$folder/build"
 }
 

@@ -2,6 +2,7 @@
 
 // Agent processes on this machine, each with its own page and software clock.
 
+#include <filesystem>
 #include <optional>
 #include <vector>
 
@@ -35,13 +36,13 @@ class MachineHosts {
 
  private:
   struct Host {
-    Path page;
+    std::filesystem::path page;
     Child agent;
     HostClock clock;
     std::optional<PageView> view;
   };
 
-  Path folder_;
+  std::filesystem::path folder_;
   std::vector<Host> hosts_;
   uint64_t requests_ = 0;
   Duration widest_at_start_{};
