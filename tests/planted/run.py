@@ -97,14 +97,17 @@ def build(folder: Path, edited: dict[Path, str], bugs: list[Bug]) -> None:
                     "--log-level=WARNING", "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1 -w",
                     "-DSPANCLOCK_PRECOMPILE=ON", "-DCMAKE_CXX_COMPILER_LAUNCHER="],
                    check=True)
-    subprocess.run(["cmake", "--build", folder / "build", "--target", *sorted(programs)],
-                   check=True)
+    subprocess.run([ROOT / ".ci/unity.py", folder / "build", *sorted(programs)], check=True)
 
 
 def variants(command: str, tries: int) -> list[str]:
     """Any change to the product changes what a seed plays, so no scenario relies on one seed."""
-    seeds = range(1, SEEDS + 1) if command.startswith("spanclock-lab sim ") else ()
-    return [*[command] * tries, *(f"{command} --seed {seed}" for seed in seeds)]
+    seeds = range(1, SEEDS + 1)
+    if command.startswith("spanclock-lab sim "):
+        return [command, *(f"{command} --seed {seed}" for seed in seeds)]
+    if swarm := re.fullmatch(r"(spanclock-lab swarm .*--seeds 1 --first) \d+", command):
+        return [command, *(f"{swarm[1]} {seed}" for seed in seeds)]
+    return [command] * tries
 
 
 def run(folder: Path, bug: str, command: str) -> "subprocess.CompletedProcess[str]":
