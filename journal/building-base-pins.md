@@ -77,4 +77,4 @@ None of them has been traced. The judge put wide reads in 163 seeds down to a sc
 Three planted bugs went uncaught once own steerers were the default. The test of a new era's start ended before the longer wait did, and now plays 11 s more. A silent site's rest is now shortened in two places, so its bug is planted in both.
 
 **`steerer-loses-the-seats` no longer shows `seatless-register-spreads`,** at 205 seeds from level 3, 56 at level 5 and 8 at level 4. The scenario still runs, now among the faults, since every regression must show a bug. Only the unit test is now held to catch that bug.
-The bug needs an old disk that differs from the present one by its seats alone. My guess is that later saves now make it differ in more. That has not been traced, and a scenario that shows it is wanted.
+The bug needs an old disk that differs from the present one by its seats alone. The table of scopes now differs too, and [a new scenario](checking-the-changed-tests-for-0.7.0.md#the-register-without-seats) shows the bug again.

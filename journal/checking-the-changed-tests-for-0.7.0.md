@@ -1,7 +1,7 @@
-# Checking the changes to CI and the simulator for 0.7.0
+# Checking the changed tests for 0.7.0
 
 CI now [plays a late check again](ci-in-two-lanes.md), and the simulator [plays sites on threads](sites-in-parallel.md). Either could hide a wrong answer.
-A model that had written none of this read the changes, and planted failures to see whether they got through. It did not judge the tests that other work on 0.7.0 changed or deleted.
+A model that had written none of this read the changes, and planted failures to see whether they got through. Another model later judged [the tests that other work changed or deleted](#every-other-changed-test).
 
 **Verdict.** Three kinds of wrong answer could be played again as if they were late. They are mended. The rule on stalls is weaker than it sounds. The simulator is as strict as it was.
 
@@ -36,7 +36,7 @@ Cases that count refusals stay unmarked, as do the lab's own verdicts, the demo 
 These are left:
 
 - **A stall need not explain the lateness.** Any 10 ms on any core, at any time in the check, earns a second try. In one run on an overloaded machine, all of the first 859 cases had such a stall. So on a busy machine a bug of width that shows in one run of ten is caught in about one of a hundred. A bug that always shows is still caught.
-- **A second try that sets no scene passes,** if the case is a flood or is open `sometimes`. Its first try may have been late.
+- A second try that set no scene passed, if the case was a flood or open `sometimes`, even after a late first try. That has since been mended.
 - **A crash or a hang can still look like a scene that was not set,** which earns a second try. That was so in 0.6.0.
 - **A `status` that no server answers counts as late** in any case that then uses the answer (1c80dc2e). Crashes and disorder are still looked for. But servers that hang now and then get a second try, and so does a case that asks `status` after it has seen some other wrong answer, and before its verdict.
 
@@ -67,3 +67,76 @@ A wrong guess: the first count of bugs caught on threads was too high. It includ
 ## Work undone by accident
 
 c6269ed2 and 57d9934a took out a37e8af8, and 8b6d89ac put back exactly its lines. A script looked for other commits that return a file to an earlier state, or bring back deleted lines. It found only one, which did so on purpose (5a54fc10).
+
+## Every other changed test
+
+A model that had written none of them read the whole difference from 0.6.0 (a6e6e6e2) to b7656aa5 in `docs/guarantees.md`, `lab/judge`, the swarm's draws, the leeway, `tests/audit`, `tests/cases`, `tests/sim` and `tests/planted`.
+It also played 0.6.0's version of each of the 29 scenarios that had changed, moved or gone. It read no file that is wholly new, but for the judge's and the draws'. Cases on real processes were only read.
+
+**Verdict.** No check of order was lost. Two losses of strictness are mended. The others follow a product that is slower or promises less than 0.6.0, so the old test can't pass.
+
+### Weaker, and restored
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `seatless-register-spreads` | No scenario showed this bug. | `newest-register-has-no-seats` does. |
+| floods, and cases that are open `sometimes` | A late one passed if its second try set no scene. | The first verdict stands. |
+
+### Weaker, because the product fails the old test
+
+| test | 0.6.0's | b7656aa5's | the old test on b7656aa5 |
+| --- | --- | --- | --- |
+| `cut-heals-as-one-of-two-dies` | passed | an open case | The region has 9.95 ms against a limit of 7, and is 4.7 times as wide as the network allows. The case fails at 3 of 8 other seeds too. **This is a regression.** |
+| six scenarios of restores: three `era-from-*`, `hosts-outlast-slow-wall-clocks`, `replay-shows-init-disks-a-frame`, `restored-site-begins-before-the-cluster` | | 30 s longer | Each ends before its era has begun. That wait is the price of reading the hosts' files. |
+| `Eras.ANewOneBeginsAboveOneThatTheDisksFromInitHaveLost`, the swarm's restores, and the waits in four cases and kits | a stall of 6 s in the first | 36 s, and 30 to 40 s more in the others | Not played. The cause is the same. |
+| three other tests of `Eras` | | 9 or 11 s longer, with the same limit on stalls | Not played. The wait for an era now includes a permit. |
+| `AreForetoldByInit` | judged 5 s | 12 s | Not played. A new scope is wide for longer, and the longer run hides that. |
+| `level-raised-before-a-cut` | passed, by the step to level 4 | deleted with that step | At the default level its site has 4.2 ms against 0.25. Leases should make it pass, and it should then return. |
+| the leeway, and promise 3 | A scope was bound wherever the cluster had a majority. | It needs a quorum of its own too. After most of its voters restart it may keep the drift. After a power cut it may have four of the wider scope's widths and 1 ms. | `Leeways.*` shows each. The first two are losses. The last no longer grows with the outage. |
+| promise 2 | Only a host's own jump widened it at once. | So may a challenge. | The judge has no such excuse. Three new tests of challenges allow growth and doubtful windows, and still check order. |
+| three promises | held, in words | assumptions: a restored PostgreSQL's memory, ClockBound's segments after a step, and a suspend that the kernel doesn't count | Not played. The case of the segments was open in 0.6.0 too. |
+| `update_takes_a_restore_for_a_takeover`, `dormant_subscription_changes_snapshot` | no operator | call `reopen_old_past`, or update the extension first | The product now refuses until then. |
+
+### Weaker, and left so
+
+| test | how | why it is left |
+| --- | --- | --- |
+| the judge's `Reach` | It counts a quorum with the product's `VoterList`. So a rule that asked for too many votes would excuse itself. | `three-of-five-down`, `seven-of-twelve-down` and their like state limits without the judge. The cluster's list has one vote for each server, as it had. |
+| `liar-in-a-pair-keeps-its-site-wide` | It lost its drift and packet loss, and its jump is half as long. | The old file still passes. But it must show a defect, which it does only at some seeds. The swarm draws those faults. |
+| `seed-71010588`, `lossy-site-widens-its-whole-region` | They may now end right, so nobody would notice a fix. | Both still fail at their own seeds, and at 1 and 3 of 8 others. Any other complaint still fails the run. |
+| `FarSite.FetchesAChangeOfRosterInOneDatagram` | It allowed two datagrams, and now eight. | It is new since 0.6.0. The stricter rule [held frames up](bugs/membership/lost-fetch-holds-up-frames.md). |
+| `one_mended_wall_clock_leads_the_era` | Its trigger was a disk of 0.5.0, and it now starts from 0.6.0. | CI builds no 0.5.0. |
+| `wan_commands_go_by_cut_off_server`, `move_during_upgrade_makes_strays` | They play only at level 4. | At level 3 no upgraded server steers beside older ones. They need a new scene if level 4 goes. |
+| `rewound_primary_changes_snapshot` | It runs without the extension's worker. | With the worker its scene can't be set. |
+| `upgraded_agent_lists_doubts_as_at_level_4` | The agent no longer restarts after the level rises, and the servers end at 0.6.0. | 0.4.0 can't be upgraded straight to this release. |
+| `word-forgets-old-pins`, `scope-credited-twice` | A unit test catches each, where a random play did. | The plays still run. Nobody has looked for seeds at which they catch these. |
+| real-time tests of planted bugs | One catch in 20 tries is enough. | Each try must also pass without the bug. |
+
+### As strict, or stricter
+
+| tests | why |
+| --- | --- |
+| the cases and kits that now pass `late=`, and the audit | Every limit is the same, and each check of order stayed on the side of `broken`. The second try is judged above. |
+| the judge's `max_of_started`, `[[limit]]`, batches and prefetching; `WindowCheck` | They add figures or move code. No old check uses the new series. |
+| the swarm | At the default level no draw is gone, and power cuts, flapping cuts and long cuts are new. Each of the same 700 seeds is a test, and the count of faults has its own. |
+| "hung" under ASan; the timeouts of scenarios and of the pip case | A hang still fails, later. Under UBSan the limit is as it was. |
+| `silent-site-raced-seldom`, `era-without-a-silent-voter` | A second mechanism now guards each, so the bug must be planted in both. The tests are the same. |
+| the other planted bugs | Their edits follow the code. Three more have another test to catch them, and the old tests still run. `scope-aims-at-old-span` went with its code, and `cluster-pins-unpadded` became `wider-time-unpadded`. |
+| open cases with new seeds or scenes | They must still fail in the listed way. Seven of the old files now pass, which is why they changed. |
+| `linking-site-returns`, `region-that-comes-back-starts-wide`, `restart-beside-a-cut-leaves-a-scope-wide`, `longer-path-hides-a-false-floor` | They were open, and must now pass. No lucky seed does that: each passes at seeds 1 to 8 as well. |
+| `longer-route-widens-a-site`, `cluster-leaves-no-scope-behind`, `host-loses-its-cut-off-scope` | The old files fail only because a defect that they expect is absent. |
+| the ported upgrades | Each keeps its fault and its check of order, and goes by way of 0.6.0. Four deleted cases ran 0.4.0 beside this release or rolled back to it, which is no longer supported. `backup_misses_eras_of_0_4_0` was open, and now checks more. |
+| PostgreSQL's cases that call a `reopen` procedure | Without the call a refusal would pass them, so they check more with it. |
+| `jump_while_cut_off_no_window` | It was open. It now checks that no false order is proved, and that a true one is. |
+| `ASilentServerIsNotMadeAnOutsider…` | It was new, and its rule [gave two quorums](bugs/scopes/restored-cluster-chooses-another-outsider.md). `outsider-is-dead` holds the width that it was for. |
+| the deleted tests of steering | They tested the cluster's pins of narrower scopes, which are gone. Going by their names, all but three have a twin for one scope, or in `Permitting`. The three are `EachScopeHasItsOwnGeography`, `AnAnchorWithNoClusterPinGetsNoOther` and `AScopeOutlastsItsReads`. |
+| `Faults.*` with higher numbers of rosters; a8a3ec6c | The level's rise is one more change. That commit only adds tests. |
+
+### The register without seats
+
+The bug needs an old disk that differs from the present one by its seats alone. In `steerer-loses-the-seats` all servers reboot first. Its trace shows that the restarted steerer then goes back to the old disk's position.
+The roster's version is the same, so by the code it is the table of scopes that differs. The new scenario reboots only one server.
+
+That was not enough. A server with a seat takes the bad register only if it is newer than its own, so the steerer must die with a frame that nobody else has. On a LAN of microseconds no cut came between its polls and that frame, at 8 seeds.
+With 10 ms each way one does. The cluster then goes by the disks, and is left at 60 ms where it should have 15.6. The leeway excuses that, since a disk was lost, so the file states a limit.
+At seeds 1 to 100 it passes without the bug, and fails at 35 with it.

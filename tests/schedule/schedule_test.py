@@ -70,6 +70,12 @@ class ScheduleTest(unittest.TestCase):
         self.assertEqual(self.outcome(skips), ("skipped", False))
         self.assertEqual(self.outcome(replace(skips, replay=["false"])), ("FAILED", True))
 
+    def test_a_replay_that_sets_no_scene_excuses_no_lateness(self) -> None:
+        for first, verdict in ((LATE, "LATE"), (SKIP, "skipped")):
+            check = replace(self.check("first", f"exit {first}"),
+                            replay=["sh", "-c", f"exit {SKIP}"])
+            self.assertEqual(self.outcome(check, 500), (verdict, True))
+
     def test_a_replay_waits_until_all_else_has_ended(self) -> None:
         late = self.check("late", f"test -e ended || exit {LATE}")
         slow = replace(self.check("slow", "sleep 0.3; touch ended"), realtime=False)

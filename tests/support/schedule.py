@@ -168,6 +168,8 @@ class Schedule:
             result.verdict, result.output = "FAILED", result.output + reports
         if first := self.first_tries.get(check.name):
             result.replayed = first.replayed
+            if result.verdict == "skipped":  # which shows nothing, so the first verdict stands
+                result.verdict = first.verdict
             result.output = (f"{first.output}\n-- Played again, alone, because {first.replayed}:\n"
                              f"{result.output}")
         elif reason := reason_to_replay(check, result):
