@@ -87,6 +87,12 @@ def sleep_until(second: float) -> None:
     time.sleep(max(second - time.time(), 0))
 
 
+def datagrams_received() -> int:
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, counts = (line.split() for line in lines if line.startswith("Udp:"))
+    return int(counts[names.index("InDatagrams")])
+
+
 class Part:
     """One machine's share of a story."""
 
@@ -112,12 +118,14 @@ class Part:
         watcher.join()
 
     def watch_processors(self) -> None:
-        ticks = []
+        ticks, datagrams = [], []
         for second in range(self.zero, self.end + 1):
             sleep_until(second)
             with open("/proc/stat") as stat:
                 ticks.append([int(word) for word in stat.readline().split()[1:9]])
-        facts = self.machine | {"zero": self.zero, "cores": os.cpu_count(), "ticks": ticks}
+            datagrams.append(datagrams_received())
+        facts = self.machine | {"zero": self.zero, "cores": os.cpu_count()}
+        facts |= {"ticks": ticks, "datagrams": datagrams}
         (self.results / "machine.json").write_text(json.dumps(facts))
 
     def open_paths(self) -> None:
