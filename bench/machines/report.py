@@ -5,18 +5,22 @@ RESULTS are the folders of all machines. It exits 1 if a read was wrong or a rec
 """
 
 import argparse
+import bisect
 import json
 import lzma
 import statistics
 import subprocess
 import sys
 import tempfile
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 Table = dict[str, Any]
 
 IDLE, WAITING, STOLEN = 3, 4, 7  # columns of /proc/stat
+STARVED = (0, 5, 15, 30)  # each group of machines lost at least so many percent to the hypervisor
+TAKEOVERS = {"steering in": "cluster", "steers its region": "region", "steers its site": "site"}
 
 
 def verdict_on(records: list[Path], programs: Path) -> Table:
@@ -45,11 +49,22 @@ def parts(hosts: list[Table]) -> str:
     return (text + ", period {period:.0f}").format(**mean)
 
 
-def print_causes(machines: list[Table], surveys: list[Table], begin: int, end: int) -> None:
-    seconds = range(machines[0]["zero"] + begin + 1, machines[0]["zero"] + end + 1)
-    each = [[line for line in surveys if line["second"] == second] for second in seconds]
-    if any(each):
-        widest = [max(s, key=lambda line: int(line["widest"]["half_width"])) for s in each if s]
+def surveyed(machine: Table, begin: int, end: int) -> list[Table]:
+    lines = machine.get("survey", [])
+    return [line for line in lines if begin < line["second"] - machine["zero"] <= end]
+
+
+def by_second(machines: list[Table], begin: int, end: int) -> list[list[Table]]:
+    seconds: dict[int, list[Table]] = {}
+    for machine in machines:
+        for line in surveyed(machine, begin, end):
+            seconds.setdefault(line["second"], []).append(line)
+    return [seconds[second] for second in sorted(seconds)]
+
+
+def print_causes(machines: list[Table], begin: int, end: int) -> None:
+    if each := by_second(machines, begin, end):
+        widest = [max(s, key=lambda line: int(line["widest"]["half_width"])) for s in each]
         print("  median host:", parts([line["median"] for lines in each for line in lines]))
         print("  widest host:", parts([line["widest"] for line in widest]))
     for kind in "server", "hosts":
@@ -58,17 +73,64 @@ def print_causes(machines: list[Table], surveys: list[Table], begin: int, end: i
             f"  {kind} machines: {statistics.median(used):.0f}% busy, at most {max(used):.0f}%;"
             f" {statistics.median(stolen):.0f}% stolen, at most {max(stolen):.0f}%"
         )
+    rates = {
+        one["server"]: (one["datagrams"][end] - one["datagrams"][begin]) / (end - begin)
+        for one in machines
+        if "server" in one
+    }
+    busiest = max(rates, key=rates.__getitem__)
+    print(
+        f"  datagrams a second into a server: {statistics.median(rates.values()):.0f},"
+        f" at most {rates[busiest]:.0f} ({busiest})"
+    )
+    print_starved(machines, begin, end)
 
 
-def print_periods(machines: list[Table], surveys: list[Table], duration: int) -> None:
+def print_starved(machines: list[Table], begin: int, end: int) -> None:
+    """Each machine counts with its means over the phase."""
+    groups: dict[int, list[list[float]]] = {}
+    for machine in machines:
+        if lines := surveyed(machine, begin, end):
+            least = STARVED[bisect.bisect(STARVED, shares(machine, begin, end)[1]) - 1]
+            hosts = [[line[key]["half_width"] for line in lines] for key in ("median", "widest")]
+            groups.setdefault(least, []).append([statistics.mean(host) / 1000 for host in hosts])
+    for least, group in sorted(groups.items()):
+        medians, widests = zip(*group)
+        print(
+            f"  {len(group)} machines from {least}% stolen: median host"
+            f" {statistics.median(medians):.2f}; widest host {statistics.median(widests):.2f},"
+            f" at most {max(widests):.2f}"
+        )
+
+
+def print_periods(machines: list[Table], duration: int) -> None:
     """A capacity that servers keep shows as a level line, and one that they forget as a saw."""
-    periods: dict[int, list[float]] = {}
-    for line in surveys:
-        second = line["second"] - machines[0]["zero"]
-        periods.setdefault(second, []).append(line["median"]["period"] / 1000)
-    medians = [statistics.median(periods[n]) for n in sorted(periods) if n <= duration]
-    print(f"hosts' period in each second from {min(periods, default=0)} s, ms:")
-    print(" ", *(f"{period:.0f}" for period in medians))
+    seconds = by_second(machines, 0, duration)
+    medians = [statistics.median(line["median"]["period"] for line in s) for s in seconds]
+    print("hosts' period in each second, ms:", *(f"{period / 1000:.0f}" for period in medians))
+
+
+def print_away(machines: list[Table], phases: Table) -> None:
+    for site in dict.fromkeys(one["site"] for one in machines if "hosts" in one):
+        own = [one for one in machines if one["site"] == site and "hosts" in one]
+        hosts = sum(one["hosts"] for one in own)
+        print(f"{'most % away, ' + site:28}", end="")
+        for begin, end in phases.values():
+            counts = [sum(line["away"] for line in s) for s in by_second(own, begin, end)]
+            print(f"{100 * max(counts, default=float('nan')) / hosts:11.2f}", end="")
+        print()
+
+
+def print_takeovers(machines: list[Table], logs: list[str]) -> None:
+    for words, scope in TAKEOVERS.items():
+        found = [
+            (datetime.fromisoformat(line.split()[0]).timestamp() - one["zero"], one["server"])
+            for one, log in zip(machines, logs)
+            for line in log.splitlines()
+            if "server" in one and f"Z {words}" in line
+        ]
+        if found:
+            print(f"steerers, {scope}:", ", ".join(f"{n} at {s:.1f} s" for s, n in sorted(found)))
 
 
 def print_phases(verdict: Table, phases: Table, late: int) -> None:
@@ -105,21 +167,25 @@ def main() -> int:
     late = verdict["first_second"] - machines[0]["zero"]
     scopes = [verdict, *verdict.get("scopes", {}).values()]
     wrong = verdict["order_violations"] + verdict["rate_violations"]
-    logs = "".join((folder / "log").read_text() for folder in given.results)
+    logs = [(folder / "log").read_text() for folder in given.results]
     print(
         f"{len(machines)} of {len(story['machines'])} machines, all under load from {late} s;"
         f" {sum(scope['reads'] for scope in scopes)} reads, {wrong} wrong;"
         f" {sum(scope['chains'] for scope in scopes)} messages between machines;"
-        f" {logs.count('killed at')} kills, {logs.count('steering in epoch')} elections"
+        f" {sum(log.count('killed at') for log in logs)} kills"
     )
     print_phases(verdict, story["phases"], late)
+    for folder, machine in zip(given.results, machines):
+        if "hosts" in machine:
+            lines = lzma.decompress((folder / "survey.xz").read_bytes()).splitlines()
+            machine["survey"] = [json.loads(line) for line in lines]
+    print_away(machines, story["phases"])
+    print_takeovers(machines, logs)
     if given.causes:
-        texts = [lzma.decompress((folder / "survey.xz").read_bytes()) for folder in crowded]
-        surveys = [json.loads(line) for text in texts for line in text.splitlines()]
         for name, (begin, end) in story["phases"].items():
             print(name)
-            print_causes(machines, surveys, begin, end)
-        print_periods(machines, surveys, story["duration_s"])
+            print_causes(machines, begin, end)
+        print_periods(machines, story["duration_s"])
     return int(wrong > 0 or len(machines) != len(story["machines"]))
 
 
