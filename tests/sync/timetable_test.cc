@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace sc {
 namespace {
 
@@ -11,13 +13,18 @@ constexpr Duration kPoll = 200ms;
 // Hosts that keep to the pace at once, behind a network of some capacity.
 class Crowd : public testing::Test {
  protected:
-  Duration period() const { return std::clamp(timetable.pace(), kPoll, kLongestSilence); }
+  Duration period() const {
+    return obeys ? std::clamp(timetable.pace(), kPoll, kLongestSilence) : kPoll;
+  }
   double rate() const { return kRequestsPerPeriod * hosts * 1s / period(); }
 
   void pass(Duration length) {
     for (Duration time{}; time < length; time += kStep) {
       const double through = std::min(capacity / rate(), 1.0) * (1 - loss);
-      const auto count = static_cast<int>(rate() * through * kStep / 1s);
+      // A stall leaves half of one step's requests to the next.
+      const int after_stall = steps_per_stall > 0 ? ++steps % steps_per_stall : 2;
+      const double arrived = after_stall < 2 ? 0.5 + after_stall : 1;
+      const auto count = static_cast<int>(rate() * through * arrived * kStep / 1s);
       const Duration trip = round_trip + (rate() > capacity ? full_queue : 0ns);
       HostRequest request{.host = 1};
       for (int n = 0; n < count; ++n) {
@@ -44,6 +51,9 @@ class Crowd : public testing::Test {
   Duration stall{};  // of every other exchange
   Duration cost{};
   uint32_t odd_hop_ns = 0;  // of one host in 25, and of the first
+  int steps_per_stall = 0;
+  int steps = 0;
+  bool obeys = true;
   bool local = true;
   bool of_040 = false;
 };
@@ -140,6 +150,46 @@ TEST_F(Crowd, KeepsItsRoomWhileMoreLoadWouldQueue) {
     pass(kStep);
   }
   EXPECT_LT(rate(), capacity * 0.4);
+}
+
+// As behind a tunnel in user space: nothing is lost, and round trips grow smoothly with the load.
+TEST_F(Crowd, DoesNotGetUsedToAQueueThatComesBackWithTheLoad) {
+  hosts = 100;
+  round_trip = 1300us;
+  pass(5s);
+  hosts = 2000;
+  for (int step = 0; step < 300; ++step) {
+    round_trip = 1300us + scaled(2500us, std::pow(rate() / 20'000, 2));
+    pass(kStep);
+  }
+  EXPECT_LT(rate(), 10'000);
+  EXPECT_LT(timetable.known_capacity(), 25'000);
+}
+
+// Its hosts may go by the shorter paces of other servers, so that a cut doesn't lower the load.
+TEST_F(Crowd, TakesNoCutBackForTheLullsAndBurstsThatStallsMake) {
+  hosts = 1200;
+  steps_per_stall = 4;
+  pass(2s);
+  round_trip = 2ms;
+  obeys = false;
+  pass(500ms);
+  for (int step = 0; step < 100; ++step) {
+    pass(kStep);
+    ASSERT_GT(timetable.pace(), 0s) << step;
+  }
+}
+
+TEST_F(Crowd, IsSlowedAgainIfALateNetworkGrowsMuchLaterByDegrees) {
+  pass(2s);
+  round_trip = 2ms;
+  pass(5s);
+  ASSERT_EQ(timetable.pace(), 0s);
+  while (round_trip < 6ms && timetable.pace() == 0s) {
+    round_trip += 100us;
+    pass(kStep);
+  }
+  EXPECT_GT(timetable.pace(), 0s);
 }
 
 TEST_F(Crowd, KeepsItsCapacityThroughASpellOfLosses) {

@@ -53,15 +53,26 @@ void Capacity::assume(double requests_per_s) {
 
 void Capacity::on_report(Duration age, std::optional<Duration> round_trip) {
   const auto back = static_cast<size_t>(age / std::max(moments_.front().length, 1ns));
-  Spell& then = moments_[std::clamp<size_t>(back, 1, moments_.size()) - 1];
+  const size_t moment = std::clamp<size_t>(back, 1, moments_.size()) - 1;
+  Spell& then = moments_[moment];
   // If next to nothing arrived then, the server was cut off, and not crowded.
   if (age > since_cut_ || (!round_trip && then.rate() < kLeastCongesting / 16)) return;
   ++(round_trip ? then.answered : then.lost);
   trial_.add(round_trip);
-  if (!cut_ || then.rate() >= cut_->cause.carried * 2 / 3) return;
+  if (!cut_ || load_around(moment) >= cut_->cause.load * 2 / 3) return;
   quiet_.add(round_trip);
   quiet_.length += then.length;
   quiet_.requests += then.requests;
+}
+
+// A stall of the server or of its network puts arrivals off to the next moment. That is no lull.
+double Capacity::load_around(size_t moment) const {
+  Spell around;
+  for (size_t n = moment > 0 ? moment - 1 : 0; n < std::min(moment + 2, moments_.size()); ++n) {
+    around.length += moments_[n].length;
+    around.requests += moments_[n].requests;
+  }
+  return around.rate();
 }
 
 // The replies a second that reached hosts in the trial's best moment. Losses are taken to be alike
@@ -128,7 +139,10 @@ void Capacity::on_trouble(const Quality& seen, const Quality& limit) {
     const Quality& cause = cut_->cause.quality;
     const bool late = quiet.round_trip > limit.round_trip;
     const bool lossy = quiet.loss > limit.loss;
-    if (late || lossy) excused_ = {quiet, cut_->cause.carried};
+    if (late || lossy) {
+      excused_ = {quiet, cut_->cause.carried};
+      excusable_ = quiet.round_trip;
+    }
     if ((late && quiet.round_trip > cause.round_trip / 2) ||
         (lossy && quiet.loss > cause.loss / 2)) {
       capacity_ = cut_->earlier_capacity;
@@ -138,9 +152,8 @@ void Capacity::on_trouble(const Quality& seen, const Quality& limit) {
   }
   if (!cut_) cut_ = {.earlier_capacity = capacity_};
   Trouble& cause = cut_->cause;
-  cause = {cause.quality.worst(seen),
-           std::max({cause.carried, most_carried(), kLeastCongesting / 2})};
-  capacity_ = cause.carried;
+  capacity_ = std::max({cause.carried, most_carried(), kLeastCongesting / 2});
+  cause = {cause.quality.worst(seen), capacity_, std::clamp(trial_.rate(), cause.load, capacity_)};
   // Losses that come back with the load leave no doubt.
   if (std::exchange(cut_->cured, false))
     cut_->strikes += seen.loss > limit.loss && cut_->strikes > 0 ? kStrikesToBeSure : 1;
@@ -173,19 +186,19 @@ void Capacity::on_calm(const Quality& seen) {
 
 void Capacity::learn_the_path(const Quality& seen) {
   const double share = std::min(1.0 * trial_.length / kMemory, 0.5);
-  // Without a capacity, a load that grows must not pass for the path's own delay. With one, the
-  // usual round trip is that of the load which a cut brought.
+  // Until a capacity is kept, a load that grows must not pass for the path's own delay. Afterwards
+  // the usual round trip is that of the load which the cut brought.
   const auto weight = [&](bool better) {
-    if (capacity_ == kUnknown) return better ? 0.25 : share;
+    if (capacity_ == kUnknown || cut_) return better ? 0.25 : share;
     return since_cut_ <= kMemory ? 0.25 : 0;
   };
   const Duration excess = seen.round_trip - usual_.round_trip;
   usual_.round_trip += scaled(excess, excess < -seen.round_trip ? 1 : weight(excess < 0ns));
   usual_.loss += (seen.loss - usual_.loss) * weight(seen.loss < usual_.loss);
-  // An excuse fades while the trouble stays away.
+  // An excuse fades while the trouble stays away. It never outgrows what the experiment showed.
   Quality& excuse = excused_.quality;
   const bool late = seen.round_trip > 2 * usual_.round_trip + kDelayNoise;
-  excuse.round_trip = late ? std::max(excuse.round_trip, seen.round_trip)
+  excuse.round_trip = late ? std::clamp(seen.round_trip, excuse.round_trip, excusable_)
                            : scaled(excuse.round_trip, 1 - share / 2);
   excuse.loss = std::clamp(seen.loss, excuse.loss * (1 - share / 2), excuse.loss);
 }

@@ -71,10 +71,11 @@ class Capacity {
     void add(std::optional<Duration> round_trip);
     Quality quality();
   };
-  // Trouble, and the most requests a second that got through meanwhile.
+  // Trouble, and the requests a second that got through meanwhile.
   struct Trouble {
     Quality quality;
-    double carried = 0;
+    double carried = 0;  // in the best moment
+    double load = 0;     // on average
   };
   // One that is neither kept nor taken back yet.
   struct Cut {
@@ -85,6 +86,7 @@ class Capacity {
   };
 
   double most_carried() const;
+  double load_around(size_t moment) const;
   Quality tolerated() const;
   void on_trouble(const Quality& seen, const Quality& limit);
   void on_calm(const Quality& seen);
@@ -98,6 +100,7 @@ class Capacity {
   double proven_rate_ = 0;              // the highest that has lasted through so many
   Quality usual_{1500us};  // no site with longer round trips can keep the promised width
   Trouble excused_;        // since a cut did not cure it
+  Duration excusable_{};   // the round trip that the experiment showed
   Sample trial_;
   Sample quiet_;                     // its exchanges that met much less load than `cut_` blames
   std::array<Spell, 64> moments_{};  // one for each `on_load`, the latest first
