@@ -248,6 +248,34 @@ TEST(Crowds, KeepTheirPaceWhileTheClusterStarts) {
   EXPECT_LT(world.total(&AgentCounts::rounds) - rounds, kHosts * 11 / 4);
 }
 
+TEST(Crowds, LeaveTheExtraRequestsToHostsOnStarvedMachines) {
+  Crowd world;
+  for (size_t n = 0; n < kHosts; n += 20) {
+    world.hosts[n].jitter = 2ms;
+    world.hosts[n].wake_delay = 10ms;
+  }
+  world.run(10s);
+  uint64_t to_the_starved = 0;
+  uint64_t to_others = 0;
+  world.on_reply = [&](const World::Packet& reply) {
+    ++(reply.host % 20 == 0 ? to_the_starved : to_others);
+  };
+  world.run(10s);
+  EXPECT_GT(to_the_starved, to_others / 19 * 3);
+}
+
+TEST(Crowds, ThatAllGrowWideAtOnceDoNotDoubleTheirRequests) {
+  Crowd world;
+  world.run(5s);
+  const uint64_t calm = world.requests_to('a') / 5;
+  for (FakeHost& host : world.hosts) host.jitter = 2ms;
+  for (int second = 0; second < 10; ++second) {
+    world.count_afresh();
+    world.run(1s);
+    EXPECT_LT(world.requests_to('a'), second < 3 ? 2 * calm : calm * 3 / 2) << second;
+  }
+}
+
 TEST(Crowds, AsGuestsLeaveTheExtraRequestsToTheWidest) {
   Crowd world;
   for (FakeServer& server : world.site('a')) server.up = false;

@@ -119,6 +119,13 @@ TEST_F(Scheduling, APacedHostInDebtStillGetsRetriesAtGapsThatDouble) {
     EXPECT_EQ(gap_after({Phase::steady, 4, false, 10ms}), gap);
 }
 
+TEST_F(Scheduling, APacedHostThatMovesTheMarkRetriesForAsLongAsItIsWide) {
+  conditions.moves_mark = true;
+  settle(200ms, 2s);
+  for (int n = 0; n < 40; ++n) ASSERT_EQ(steady(10ms), 250ms);
+  EXPECT_EQ(steady(), 2s);
+}
+
 TEST_F(Scheduling, APacedHostRetriesThoughItHasNeverHadAGoodHop) {
   conditions.pace = 2s;
   conditions.drift = conditions.period() / kTimePerDrift;

@@ -85,12 +85,13 @@ void Schedule::end(const Round& round, Conditions conditions, LocalTime now) {
     conditions.pace = earlier_period_ + scaled(period_ - earlier_period_, draw_);
   next_ = began_ + wanted_gap(conditions);
   owed_until_ = debt(conditions);
-  // A paced host whose hop calls for a retry gets it whatever it owes, but a run of them doubles
-  // the gaps until the debt counts again.
+  // A paced host whose hop calls for a retry gets it whatever it owes. Only half of the rounds that
+  // set the mark can end above it. For other hosts, a run of retries doubles the gaps until the
+  // debt counts again.
   LocalTime allowed = owed_until_;
   const bool may_retry = pace_ > 0ns && (round.phase == Phase::steady || hurries(conditions));
   if (may_retry) allowed = std::min(allowed, began_ + scaled(period_, kEarliest * (1 << retries_)));
-  retrying_ = may_retry && next_ - began_ < period_ / 2;
+  retrying_ = may_retry && !conditions.moves_mark && next_ - began_ < period_ / 2;
   next_ = std::max(next_, allowed);
   if (is_silent(round.phase) && !is_silent(before_))
     next_ = std::min(next_, began_ + scaled(kLongestFirstRetry, 1 - kPacedSpread * draw_));

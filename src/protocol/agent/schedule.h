@@ -3,8 +3,9 @@
 // When a host asks. It reads no clock and draws no numbers, and nothing else sets the next round.
 //
 // Each round ends in a phase, and each phase has one rule for the gap to the next. Two limits hold
-// in all of them: requests that go unanswered or exceed a pace are paid for by waiting, so that no
-// fault multiplies the traffic, and no gap is longer than kLongestSilence.
+// in all of them: no gap is longer than kLongestSilence, and no fault multiplies the traffic. So
+// requests that go unanswered or exceed a pace are paid for by waiting, except for retries that
+// raise the servers' mark and thereby put off other hosts' retries.
 //
 // The hop is all of the half-width that the servers' pins don't account for.
 
@@ -39,10 +40,12 @@ struct Conditions {
   // The hop at the end of a round above which the next comes early. Servers give a site's hosts the
   // same, so that requests go to the widest. 0: the host goes by the mean of its own.
   Duration mark{};
+  // Servers put the mark at the median of the hops that this host's rounds, among others, end with.
+  bool moves_mark = false;
   Duration drift{};  // of a span, over one period
   Duration least_hop{};
   Duration luck{};        // how much shorter than usual a lucky round trip is
-  Duration round_trip{};  // the usual one, with the waits for the host's own processor
+  Duration round_trip{};  // the usual one; if unpaced, with the waits for the host's own processor
   Duration timeout{};
 
   Duration period() const { return std::min(std::max(poll, pace), kLongestSilence); }
