@@ -556,6 +556,20 @@ TEST_F(StaleSeed, AReaderThatWasIdleWaitsForTheSilentAgain) {
   EXPECT_GT(silences, 0);
 }
 
+TEST_F(Remote, ReadsThatEndBeforeAnyReplyIsDueKeepTheOtherSite) {
+  roster = roster_of({{"a", 3}, {"b", 3}});
+  ASSERT_TRUE(read());
+  cut_off = {0, 1, 2};
+  ASSERT_TRUE(read());
+  for (int n = 0; n < 10; ++n, time += 1ms) {
+    std::vector<Outgoing> lost;
+    reader.start(++entropy, now(), lost);
+    reader.give_up(now());
+  }
+  EXPECT_TRUE(read());
+  EXPECT_EQ(silences, 0);
+}
+
 TEST_F(Remote, RareShortReadsLeaveADeadPort) {
   roster = roster_of({{"a", 1}});
   second_address = 1;

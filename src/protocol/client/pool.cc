@@ -298,6 +298,13 @@ void Pool::stop_waiting() {
   for (Source& source : sources_) source.visited = source.asked;
 }
 
+void Pool::withdraw_requests(LocalTime now) {
+  for (Source& source : sources_) {
+    if (source.pending && now - source.sent < waits_.patience())
+      source.asked = source.pending = false;
+  }
+}
+
 size_t Pool::good(const Ballot& ballot) const {
   return std::ranges::count_if(sources_, [&](const Source& source) { return source.good(ballot); });
 }
