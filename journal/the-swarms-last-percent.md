@@ -40,3 +40,14 @@ The cost: if a link is slow while a site is absent and the steerer changes, the 
 **The hold.** A host's hop is its half-width less its servers' narrowest pin. Servers that have drifted apart made that 4 to 14 ms on a path of 0.1, which passed for a queue. A hold of 1.5 s then followed a back-off of 2 s.
 Our first form left that difference out of the hop altogether. It broke `harrowgate-while-time-leans`: at 4 seeds of 60, a host then gave a first span of 11 ms, where a short wait would have given 4. So the difference still holds a span back, for the usual 0.3 s. That fails 0 seeds of 120.
 The hold of a narrower scope's first span has a test of its own, which is unchanged. Both runs that still fail are refused in a region's scope.
+
+## What is left
+
+With the first form of the hold, and still without leases, 7 of 1,000 new seeds from 5702000001 failed. None gave a wrong answer. Samples of that size can't tell 7 from 10.
+Once leases were built, we played 11 files of the first kind again, and 10 passed. Seed 5202700748 still leaves a site wide after its `--down-for`.
+
+| seeds | what happens |
+| --- | --- |
+| 5702000170, now `first-span-from-the-second-best-site` | A first span of 1 ms is not held back, though another site would give less. It takes the place of `seed-23`, which showed a wide first read only at level 4. |
+| 5702000932 | All links of one of two sites slow. The other is a majority only with a third site's lone server, so the two share the delay, and the judge binds the majority. |
+| 5703000226, and perhaps 5701000413 and 5702000721 | The run ends 2.4 s after a new era begins, so no read counts toward the final width. |
