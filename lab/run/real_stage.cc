@@ -121,7 +121,8 @@ void RealStage::apply_extra(const Fault& fault, std::optional<NodeId> node, bool
   if (const auto word = scope_word(fault)) {
     parts_.administrator.ask(*word);
   } else if (fault.action == Action::recover) {
-    parts_.administrator.ask(Recover{.word = fault.word, .down_for = fault.down_for});
+    parts_.administrator.ask(Recover{
+        .word = fault.word, .down_for = fault.down_for, .since_majority = fault.since_majority});
   }
   if (fault.action == Action::rotate_keys) rotation_steps_left_ += kRotationSteps;
 }

@@ -89,7 +89,7 @@ Result<> check_playable(const Fault& fault, const Scenario& scenario) {
   const std::string it =
       fmt::format("the {} at {:g} s", name_of(fault.action), to_seconds(fault.at));
   if (fault.action == Action::freeze || fault.from != Peers::all || fault.only_site ||
-      fault.replays != 0)
+      fault.names_time || fault.replays != 0)
     return fail("only `sim` can play {}", it);
   for (SiteIndex site = 0; site < scenario.sites.size(); ++site) {
     if (has_relayed_lan(scenario.sites[site]) || !needs_relayed_lan(fault, site, scenario))

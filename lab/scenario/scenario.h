@@ -193,6 +193,8 @@ struct Fault {
   std::vector<Region> regions;
   Word word = Word::none;              // recover
   Duration down_for{};                 // recover
+  bool since_majority = false;         // recover
+  bool names_time = false;             // recover: the operator gives a true --not-before (`sim`)
   std::optional<SiteIndex> only_site;  // recover: the operator reaches no other (`sim`)
   std::optional<ScopeKey> scope;       // recover: only this one
   std::optional<Target> peers;         // sever, paths, mtu; none: all but the target

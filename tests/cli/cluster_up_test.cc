@@ -31,6 +31,8 @@ TEST_P(OfSize, StartsAndSurvivesTheLossOfItsSteerer) {
   const auto before = cluster.status();
   EXPECT_EQ(before.at("members").size(), servers);
   EXPECT_NEAR(before.at("drift_bound_ppm"), 350, 1);
+  EXPECT_NEAR(before.at("holdover_ns"), 714e9, 1e9);
+  EXPECT_NEAR(before.at("era_wait_ns"), 1032e9, 1e9);
 
   cluster.kill(first);
   if (servers < 3) cluster.start(first);

@@ -229,6 +229,14 @@ TEST_F(Init, WarnsOfAGeographyThatCannotMeetThePromise) {
                     "can't meet 5 ms"));
 }
 
+TEST_F(Init, ShowsBothDurationsThatTheRefusalLimitSets) {
+  EXPECT_THAT(init("aaa", {}).out,
+              AllOf(HasSubstr("Holdover: 11.9 min"), HasSubstr("Era wait: 17.2 min to 18.1 min")));
+  const auto low = init("aaa", {"--refuse-ms", "10", "--json"}).json();
+  EXPECT_NEAR(low.at("holdover_ns"), 28.6e9, 0.1e9);
+  EXPECT_NEAR(low.at("era_wait_ns"), 43.9e9, 0.1e9);
+}
+
 TEST_F(Init, ShowsEachSitesWaitUnderEachPlacementWithItsCommand) {
   Words flags{"--round-trip", "a,b,1",  "--round-trip", "a,c,16",
               "--round-trip", "b,c,16", "--region",     "east,a,b"};

@@ -43,14 +43,18 @@ TEST(Found, IsSafeToRepeatButNotTakenForTheFilesOfAClusterThatHasRun) {
     const TempFolder notes("/dev/shm");
     const Running server({program("spanclock-server"), "--config", made["servers"][0]["config"],
                           "--note-dir", notes.path()});
-    EXPECT_TRUE(
-        eventually([&] { return ended(admin({"status", "--check"}), 4, "spanclock found"); }));
+    EXPECT_TRUE(eventually([&] {
+      return ended(admin({"status", "--check"}), 4, "spanclock found");
+    }));
     for (int repeat = 0; repeat < 2; ++repeat) {
       EXPECT_TRUE(ended(admin({"found"}), first ? 0 : 1, first ? "founded" : "has run before"));
     }
-    EXPECT_EQ(
-        eventually([&] { return admin({"status", "--check"}).code == 0; }, first ? kPatience : 1s),
-        first);
+    EXPECT_EQ(eventually(
+                  [&] {
+                    return admin({"status", "--check"}).code == 0;
+                  },
+                  first ? kPatience : 1s),
+              first);
   }
 }
 
@@ -64,6 +68,9 @@ TEST(Recover, TakesADurationOnlyWithItsUnitAndWithinItsLimits) {
   cluster.await_healthy();
   EXPECT_TRUE(ended(cluster.admin({"recover", "--down-for", "1.5m"}), 1, "For at least 90 s"));
   EXPECT_TRUE(ended(cluster.admin({"recover", "--down-for", "1.5m", "--yes"}), 0, "your word"));
+  EXPECT_TRUE(ended(spanclock({"recover", "--since-majority"}), 2, "requires --down-for"));
+  EXPECT_TRUE(ended(cluster.admin({"recover", "--down-for", "1.5m", "--since-majority"}), 1,
+                    "At least 90 s ago, half of the members"));
 }
 
 TEST(Recover, GoesOnWithTheSurvivorsOnlyWhenConfirmed) {
@@ -129,6 +136,29 @@ TEST(Recover, SkipsTheWaitOnlyOnTheWordThatStatusNamesAndKeepsTheDate) {
   await_sync(cluster);
   EXPECT_LT(std::chrono::abs(lead_of(cluster)), 1s);
   EXPECT_THAT(cluster.admin({"status"}).out, Not(HasSubstr("lead the date")));
+}
+
+TEST(Recover, BeginsAnEraAboveANamedTimeThatNoFrameContradicts) {
+  EXPECT_TRUE(ended(spanclock({"recover", "--not-before", "2027-01-06"}), 2, "requires"));
+  for (const char* text : {"soon", "1800000000", "2027-13-01", "2261-01-01", ""}) {
+    EXPECT_TRUE(ended(spanclock({"recover", "--no-host-survived", "--not-before", text}), 2,
+                      "--not-before"))
+        << text;
+  }
+  TestCluster cluster;
+  black_out(cluster, {"s1", "s2", "s3"});
+  const auto naming = [](Duration from_now, Words words) {
+    const Duration time = std::chrono::system_clock::now().time_since_epoch() + from_now;
+    words.insert(words.begin(),
+                 {"recover", "--no-host-survived", "--not-before", std::to_string(time.count())});
+    return words;
+  };
+  EXPECT_TRUE(ended(cluster.admin(naming(-1h, {"--yes"})), 1, "past --not-before"));
+  EXPECT_TRUE(ended(cluster.admin(naming(3h, {})), 1, "3.0 h ahead of this machine's clock"));
+  EXPECT_TRUE(ended(cluster.admin(naming(3h, {"--yes"})), 0, "Recovered"));
+  cluster.start("h1");
+  await_sync(cluster);
+  EXPECT_NEAR(lead_of(cluster) / 1.0s, 3 * 3600, 60);
 }
 
 TEST(Recover, TrustsNoWallClocksWithADiskThatMissedAnEra) {

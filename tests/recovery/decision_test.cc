@@ -92,7 +92,12 @@ Twist one_host_stored(Duration after_cut) {
     scene.stall.stored.by_one = scene.stall.clocks.stored.by_one = kCut + after_cut;
   };
 }
-void file_withdrawn(Scene& scene) { scene.stall.stored.withdrawn = true; }
+Twist named(Duration after_cut) {
+  return [=](Scene& scene) {
+    no_host(scene);
+    scene.stall.not_before = kCut + after_cut;
+  };
+}
 Twist host_read(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.stored.read = kCut + after_cut; };
 }
@@ -264,28 +269,39 @@ TEST(Decide, FollowsTheTable) {
      waits(1h + kBound - kWait - 80s)},
     {"it holds back the word", 1h, 5s, {one_host_stored(1h), no_host}, waits(25s)},
     {"and trust", 1h, 5s, {one_host_stored(2h), trust}, waits(1h + 25s)},
-    {"silence takes no file back", 1h, 5s, {one_host_stored(2h), file_withdrawn, no_host}, waits(1h + 25s)},
-    {"unless the wall clocks are vouched for", 1h, 5s, {one_host_stored(2h), file_withdrawn, trust},
-     begins_at(1h + 5s)},
-    {"the next file then counts", 1h, 5s, {hosts_stored(1h), one_host_stored(2h), file_withdrawn, trust},
-     waits(25s)},
-    {"a file that a second host bears out stays", 1h, 5s,
-     {hosts_stored(1h), one_host_stored(1h + 20s), file_withdrawn, trust}, waits(45s)},
+    {"a named time ends that", 1h, 5s, {one_host_stored(2h), named(1h)}, begins_at(1h + 5s)},
+    {"and other clocks' objection", 1h, 5s, {hosts_clocks_at(9h), named(1h)}, begins_at(1h + 5s)},
+    {"and a far clock's", 1h, 5s, {wall_in_dispute, named(1h)}, begins_at(1h + 5s)},
+    {"and that to old disks", 1h, 5s, {level_two, later_era_shown, named(1h)}, begins_at(1h + 5s)},
+    {"and the wait for the bound", 10s, 5s, {named(1s)}, begins_at(15s)},
+    {"the era begins above it in every scope", 10s, 5s, {walls_in_1970, named(1h)}, begins_at(1h + 1s)},
+    {"the date first passes a time that was named as now", 10s, 5s,
+     {named(15s), vouched(Word::hosts_gone, 0s)}, waits(kSettling)},
+    {"a frame on the disks refutes it", 10s, 5s, {named(-1s)}, waits(kBound - 15s)},
+    {"so do two files", 1h, 5s, {hosts_stored(2h), named(90min)}, waits(kWait + 45s)},
+    {"the wait heeds it while a server still reads", 1h, kWait + 1s,
+     {named(9h), [](Scene& scene) { scene.stall.vouched.reset(); }}, begins_at(9h)},
     {"a cluster on one machine begins above it", 1h, 5s,
      {one_host_stored(1h), vouched(Word::hosts_gone_undated, 0s)}, begins_at(1h + kBound - 20s)},
     {"many fast clocks are waited for", 1h, 0s, {many_clocks_at(9h)}, waits(kWait + 8h + gain(1h))},
     {"and date no era", 1h, kWait, {walls_in_1970, hosts_clocks_at(8h), many_clocks_at(9h)}, waits(1h)},
-    {"a missed era that surely led the date", 1h, 5s, {hosts_stored(90min), missed_era_at(91min), no_host},
-     begins_at(91min)},
-    {"however far", 1h, 5s, {hosts_stored(90min), missed_era_at(24h), vouched(Word::hosts_gone, 11s)},
-     begins_at(24h)},
-    {"or that may have, since its hosts went off early", 1h, 5s,
-     {hosts_stored(10min), missed_era_at(90min), no_host}, begins_at(90min)},
+    {"a lead that hosts remember is waited for", 1h, 5s, {hosts_stored(10min), missed_era_at(90min), no_host},
+     waits(30min - 6s + gain(1h + 5s))},
+    {"also unattended", 1h, kWait + 1s, {hosts_stored(10min), missed_era_at(90min + kWait + 1s)},
+     waits(30min - 1s + gain(1h + kWait + 1s))},
+    {"and then leaves no lead", 1h, kWait + 31min, {hosts_stored(10min), missed_era_at(2h + kWait + 1min)},
+     begins_at(91min + kWait)},
     {"unless no era can lead so far", 1h + 1min, 5s, {hosts_stored(1h), missed_era_at(24h), no_host},
      begins_at(1h + 65s)},
     {"but one host's frame shows that it did", 1h, 5s,
-     {hosts_stored(10min), one_host_stored(24h), missed_era_at(25h), vouched(Word::hosts_gone, 11s)},
-     begins_at(25h)},
+     {hosts_stored(10min), one_host_stored(24h), missed_era_at(25h), no_host},
+     waits(24h - 6s + gain(1h + 5s))},
+    {"no word dates an era by it, though two files show it", 1h, 5s,
+     {hosts_stored(23h), missed_era_at(24h), trust}, waits(kWait + 45s)},
+    {"the wait does, since the wall clocks then give no date", 1h, kWait + 50s,
+     {hosts_stored(23h), missed_era_at(24h)}, begins_at(24h)},
+    {"wall clocks that the wait takes past the files still give one", 1h, kWait + 50s,
+     {hosts_stored(70min)}, waits(10min + kBound - kWait - 70s)},
     {"most servers outvote a frame's lead", 1h, 5s, {frame_alone_leads_by_a_day, no_host},
      begins_at(1h + 5s)},
   };
@@ -293,43 +309,61 @@ TEST(Decide, FollowsTheTable) {
   for (const Case& row : table) EXPECT_EQ(text_of(row.scene().step()), row.step) << row.name;
 }
 
+Wait wait_of(Duration off, const std::vector<Twist>& twists) {
+  return std::get<Wait>(Case{"", off, 5s, twists, ""}.scene().step());
+}
 std::string remedy(Duration off, const std::vector<Twist>& twists) {
-  return std::get<Wait>(Case{"", off, 5s, twists, ""}.scene().step()).remedy;
+  return wait_of(off, twists).remedy;
 }
 
 TEST(Decide, NamesTheWeakestWordThatHelps) {
   const auto alone = HasSubstr("`spanclock recover --no-host-survived`");
   const auto trusting = HasSubstr("`spanclock recover --no-host-survived --trust-wall-clocks`");
-  EXPECT_THAT(remedy(1h, {}), AllOf(alone, Not(HasSubstr("still waits"))));
+  const auto naming = HasSubstr("`spanclock recover --no-host-survived --not-before TIME`");
+  const auto clocks = HasSubstr("correct any wall clock");
+  EXPECT_THAT(remedy(1h, {}), AllOf(alone, Not(clocks)));
   EXPECT_THAT(remedy(10s, {}), trusting);
   EXPECT_THAT(remedy(1h, {no_other_clock}), alone);
   EXPECT_THAT(remedy(1h, {no_other_clock, no_host}), trusting);
-  EXPECT_THAT(remedy(1h, {hosts_clocks_at(1h + 15s)}),
-              AllOf(alone, HasSubstr("10 s behind"), HasSubstr("still waits")));
+  EXPECT_THAT(remedy(1h, {hosts_clocks_at(1h + 15s)}), AllOf(alone, clocks));
+  EXPECT_THAT(remedy(1h, {hosts_clocks_at(9h)}), AllOf(naming, clocks));
+  EXPECT_THAT(remedy(1h, {hosts_stored(1h)}), alone);
+  EXPECT_THAT(remedy(1h, {hosts_stored(1h), no_host}), Not(HasSubstr("`spanclock")));
+  EXPECT_THAT(remedy(1h, {one_host_stored(2h), trust}), naming);
   EXPECT_THAT(remedy(10s, {no_host}), trusting);
-  EXPECT_THAT(remedy(1h, {level_two}), AllOf(trusting, HasSubstr("no backup")));
-  EXPECT_THAT(remedy(1h, {level_two, later_era_shown}),
-              AllOf(HasSubstr("restore later disks"), Not(HasSubstr("`spanclock"))));
-  EXPECT_THAT(remedy(10s, {walls_in_1970, no_host}), Not(HasSubstr("`spanclock")));
+  EXPECT_THAT(remedy(1h, {level_two}), trusting);
+  EXPECT_THAT(remedy(1h, {level_two, later_era_shown}), naming);
+  EXPECT_THAT(remedy(10s, {walls_in_1970}), AllOf(naming, clocks));
+  EXPECT_THAT(remedy(10s, {walls_in_1970, no_host}), naming);
   EXPECT_THAT(remedy(10s, {disks_from_init}), alone);
-  EXPECT_THAT(remedy(10s, {[](Scene& scene) { scene.stall.cause = Outage::Cause::unfounded; }}),
-              alone);
+  const Twist unfounded = [](Scene& scene) { scene.stall.cause = Outage::Cause::unfounded; };
+  EXPECT_THAT(remedy(10s, {disks_from_init, unfounded}), alone);
   EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.drifted = true; }}),
               HasSubstr("`spanclock recover --down-for DURATION`"));
-  EXPECT_THAT(remedy(10s, {walls_in_1970}), AllOf(alone, HasSubstr("still waits")));
-  EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.silent = {"s7", "s8"}; }}),
+  EXPECT_THAT(remedy(1h, {[](Scene& scene) {
+                       scene.stall.silent = {"s7", "s8"};
+                     }}),
               HasSubstr("--no-host-survived --down s7,s8`"));
 }
 
-TEST(Decide, NamesTheHostWhoseFileAloneContradictsTheDate) {
+TEST(Decide, TellsEachObjectionThatLengthensTheWait) {
+  const auto why = [](const std::vector<Twist>& twists) { return wait_of(1h, twists).why; };
   const Twist from = [](Scene& scene) { scene.stall.stored.from = Address::v4(0x7f000009, 7); };
-  const auto named = AllOf(HasSubstr("host at 127.0.0.9:7 holds a time 3595 s ahead"),
-                           HasSubstr("--no-host-survived --trust-wall-clocks`"));
-  EXPECT_THAT(remedy(1h, {one_host_stored(2h), from}), named);
-  EXPECT_THAT(remedy(1h, {one_host_stored(2h), from, trust}), named);
-  EXPECT_THAT(remedy(1h, {one_host_stored(2h), from, disks_from_init, no_host}), named);
-  EXPECT_THAT(remedy(1h, {one_host_stored(1h), from}), Not(HasSubstr("data folder")));
-  EXPECT_THAT(remedy(1h, {hosts_stored(2h), from}), Not(HasSubstr("data folder")));
+  const auto file = HasSubstr("host at 127.0.0.9:7 holds a time 3595 s ahead");
+  EXPECT_THAT(why({}), Not(HasSubstr("objection")));
+  EXPECT_THAT(why({hosts_clocks_at(1h + 6s)}), Not(HasSubstr("objection")));
+  EXPECT_THAT(why({hosts_clocks_at(1h + 15s)}), HasSubstr("10 s behind"));
+  EXPECT_THAT(why({one_host_stored(2h), from}), file);
+  EXPECT_THAT(why({one_host_stored(2h), from, trust}), file);
+  EXPECT_THAT(why({one_host_stored(2h), from, disks_from_init, no_host}), file);
+  EXPECT_THAT(why({one_host_stored(1h), from}), Not(HasSubstr("data folder")));
+  EXPECT_THAT(why({hosts_stored(2h), from}), Not(HasSubstr("data folder")));
+  EXPECT_THAT(why({one_host_stored(2h), from, wall_in_dispute, level_two}),
+              AllOf(file, HasSubstr("no era begins by itself"), HasSubstr("wall clock of s3"),
+                    HasSubstr("below feature level 3")));
+  EXPECT_THAT(why({level_two}), HasSubstr("no backup"));
+  EXPECT_THAT(why({hosts_stored(2h), no_host}), HasSubstr("hosts have stored later frames"));
+  EXPECT_THAT(why({hosts_stored(2h), named(90min)}), HasSubstr("the time that you named"));
 }
 
 TEST(Decide, NamesOneCommandAndWhatItVouchesFor) {

@@ -10,6 +10,6 @@ Found by the tester of the core, a model. A regression from [dating a missed era
 
 **Cost.** A true lead of over an hour is lost, and stamps go back, if [every host that had it](one-host-bears-out-a-long-missed-lead.md) has been off for longer than that lead.
 
-**Left.** Hosts that were slow by under an hour still put an era ahead by as much (`slow-hosts-put-the-era-ahead-after-a-restore`).
+**Since.** Hosts that were slow by under an hour still put an era ahead by as much. Their lead is [now an objection](../../objections-to-an-era.md) (`slow-hosts-put-the-era-ahead-after-a-restore`).
 
 **Tests.** The case of this name, and four rows of the table of `decide`.

@@ -110,7 +110,9 @@ struct RecoverOptions : AdminOptions {
   bool no_host_survived = false;
   bool trust_wall_clocks = false;
   bool trust_hosts = false;
+  std::optional<ClusterTime> not_before;
   Duration down_for{};  // 0: not given
+  bool since_majority = false;
   std::vector<std::string> down;
   std::optional<std::string> site;  // only that scope
   std::optional<std::string> region;

@@ -7,6 +7,8 @@
 #include "programs/cli/fields.h"
 #include "programs/cli/placements.h"
 #include "programs/cli/status_text.h"
+#include "protocol/recovery/decision.h"
+#include "tools/admin/outages.h"
 #include "tools/admin/text.h"
 
 namespace sc::cli {
@@ -81,6 +83,8 @@ void print_files(const Layout& layout, const Description& description, const Geo
     json["sites"].push_back({{"name", site}, {"agent_config", layout.agent_config(site)}});
   }
   json["commit_waits"] = placements_json(placements(description.roster, geography), geography);
+  json["holdover_ns"] = holdover(description.roster.settings).count();
+  json["era_wait_ns"] = least_wait_for_era(description.roster.settings).count();
   json["warnings"] = warnings;
   print_json(json);
 }
@@ -100,6 +104,9 @@ void print_next_steps(const Layout& layout, const Description& description,
   rows.push_back({"  admin.toml, admin.keys", "for administrators"});
   rows.push_back({"  cluster.keys", "the source of all other keys: keep it secret, and backed up"});
   print(table_text(rows));
+  say("\nHoldover: {}.\nEra wait: {}.\n"
+      "A lower --refuse-ms shortens both. It can't be changed once the cluster has run.",
+      holdover_text(description.roster.settings), era_wait_text(description.roster.settings));
   if (!geography.pairs.empty()) say("\nGeography: {}.", limit_text(geography.pairs.front()));
   const auto all = placements(description.roster, geography);
   print('\n' + placements_text(all, geography));

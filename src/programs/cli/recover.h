@@ -12,7 +12,7 @@ inline constexpr Duration kOutcomeTakes = 3s;
 
 Word word_of(const RecoverOptions& options);
 // Lists what these flags vouch for.
-void explain_word(Word word, Duration down_for);
+void explain_word(Word word, Duration down_for, std::optional<ClusterTime> not_before = {});
 // Stops the command unless the operator agrees.
 void confirm();
 

@@ -5,6 +5,7 @@
 #include "programs/cli/output.h"
 #include "programs/cli/placements.h"
 #include "tools/admin/oscillators.h"
+#include "tools/admin/outages.h"
 #include "tools/admin/scopes.h"
 #include "tools/admin/text.h"
 #include "tools/admin/utc.h"
@@ -33,7 +34,9 @@ std::string summary_text(const ClusterView& view, const Census& census) {
       {"era", view.era().id != 0 ? std::to_string(view.era().id) : "NONE"},
       {"servers", fmt::format("{} of {} answer; a majority is {}", view.statuses.size(),
                               view.roster.members.size(), view.majority())},
-      {"drift bound", fmt::format("{:.0f} ppm", view.drift_bound_ppm())}};
+      {"drift bound", fmt::format("{:.0f} ppm", view.drift_bound_ppm())},
+      {"holdover", holdover_text(view.roster.settings)},
+      {"era wait", era_wait_text(view.roster.settings)}};
   if (const auto cut = scopes_in_a_cut(view)) {
     rows.push_back({"still steered", fmt::format("{}", fmt::join(cut->steered, ", "))});
     rows.push_back({"widening", fmt::format("{}", fmt::join(cut->widening, ", "))});

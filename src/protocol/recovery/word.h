@@ -36,7 +36,7 @@ constexpr bool vouches_for_disks(Word word) {
 
 // What is left to do if such disks have missed one.
 inline constexpr std::string_view kOldDisksMissedAnEra =
-    "restore later disks, since these have missed an era. See \"Old disks\" in docs/upgrades.md";
+    "restore later disks, since these have missed an era, or give --not-before TIME";
 
 // How `status` names that command. It never suggests a duration, which only disks could tell it.
 inline constexpr std::string_view kRunDownFor =

@@ -50,6 +50,7 @@ Stall Eras::stall_of(const Frame& last, const Quorum& quorum) const {
               .wall_in_dispute = quorum.wall_in_dispute(),
               .down_for = quorum.down_for().value_or(DownFor{}).length,
               .word = quorum.word()};
+  if (stall.word == Word::hosts_gone) stall.not_before = quorum.not_before();
   // The floor's lead was measured against wall clocks that may not be the usual ones now.
   if (const auto lead = stall.floor.lead; lead && !stall.lead && stall.carried) {
     stall.other_date = std::min(stall.wall + *lead, *stall.carried + stall.wall_excess);

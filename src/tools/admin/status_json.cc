@@ -4,7 +4,9 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/vectors.h"
+#include "protocol/recovery/decision.h"
 #include "tools/admin/oscillators.h"
+#include "tools/admin/outages.h"
 #include "tools/admin/scopes.h"
 #include "tools/admin/utc.h"
 #include "tools/admin/verdicts.h"
@@ -163,6 +165,8 @@ Json status_json(const ClusterView& view) {
           {"epoch", view.epoch()},
           {"era", view.era().id != 0 ? Json(view.era().id) : Json()},
           {"drift_bound_ppm", view.drift_bound_ppm()},
+          {"holdover_ns", holdover(view.roster.settings).count()},
+          {"era_wait_ns", least_wait_for_era(view.roster.settings).count()},
           {"roster_version", view.roster.version},
           {"answered", view.statuses.size()},
           {"majority", view.majority()},

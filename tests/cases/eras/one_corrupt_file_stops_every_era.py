@@ -1,7 +1,7 @@
 """Right: `status` names the host whose file holds an era back, and its remedy works in every scope
 while the servers keep running (docs/runbook.md).
-Trigger: during a power cut, the times in one host's data folder are corrupted to
-ten years ahead. In the control that file is sound."""
+Trigger: during a power cut, the times in one host's data folder are corrupted to ten years ahead.
+In the control that file is sound."""
 
 import ctypes
 import signal
@@ -40,7 +40,7 @@ with World() as w:
             w.handles.pop(name + "/site", None)
 
     def recover() -> bool:
-        words = "--no-host-survived", "--trust-wall-clocks", "--yes"
+        words = "--no-host-survived", "--not-before", time.time_ns(), "--yes"
         return w.admin("recover", *words).returncode == 0
 
     signal.alarm(295)
@@ -62,9 +62,8 @@ with World() as w:
     until(lambda: w.status().get("steerer"), 30, "no steerer")
     host = f"host at {w.real}.{w.number('wild')}:"
     named = not corrupt or until(lambda: host in str(w.status().get("waits")), 60)
-    power_off(["wild"])
     until(recover, 40, "no recovery")
-    reads = until(lambda: all(map(w.now, SOUND + IN_SITE)), 120)
+    reads = until(lambda: all(map(w.now, SOUND + IN_SITE)), 30)
     count = sum(disorder([r for r in w.reads if r[4] in names])[0] for names in (SOUND, IN_SITE))
     verdict(
         not named or not reads or count,
