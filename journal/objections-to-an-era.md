@@ -37,7 +37,9 @@ The sample of 31 clocks therefore stays, and with it most of the lines that were
 A throwaway program ran both versions of `decide` through 200,000 drawn outages, to the start of the era. It drew the disks' age, the length of the outage, slow servers, wrong hosts,
 a missed lead, stale and corrupt files, and the word. Most of those runs are far outside the assumptions.
 
-@TABLE@
+| of 200,000 | unattended | on a word |
+| --- | --- | --- |
+@ROWS@
 
 Its first run showed eight starts that were newly out of order. All were the program's own: it stepped past the old version's start. Once mended, it showed a real difference.
 Where hosts stood in, the new version began up to 50 s sooner and lower, as it no longer waited out the saved horizon. It does so again.

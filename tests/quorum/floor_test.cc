@@ -224,26 +224,6 @@ TEST(OtherClocks, TheNewestStoredFramesCountInAFleetOfAnySize) {
             (NewestStored{.by_one = at(1000s), .by_two = at(999s), .from = Address::v4(1000, 1)}));
 }
 
-TEST(OtherClocks, AFileIsWithdrawnOnceNoServerHasBeenShownItForAMinute) {
-  ClockSample first;
-  ClockSample second;  // hears no host itself
-  const auto show_for = [&](Duration length, ClusterTime basis) {
-    for (; length > 0s; length -= 1s) {
-      first.hear_host(Address::v4(1, 1), 1, kFirstDate, {7, 0s, basis});
-      pass(second, first);
-      pass(first, second);
-      first.run_on(1s);
-      second.run_on(1s);
-    }
-    return second.clocks().stored;
-  };
-  EXPECT_FALSE(show_for(5min, at(9h)).withdrawn);
-  EXPECT_FALSE(show_for(50s, {}).withdrawn);
-  EXPECT_EQ(show_for(10s, {}),
-            (NewestStored{.by_one = at(9h), .from = Address::v4(1, 1), .withdrawn = true}));
-  EXPECT_FALSE(show_for(1s, at(9h)).withdrawn);
-}
-
 TEST(OtherClocks, TwoHostsDateAnEraThatTheServersMissed) {
   ClockSample sample;
   sample.hear_host(Address::v4(1, 1), 1, kFirstDate, {8, 9h});

@@ -83,14 +83,10 @@ Twist host_shows(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.hosts.basis = kCut + after_cut; };
 }
 Twist hosts_stored(Duration after_cut) {
-  return [=](Scene& scene) {
-    scene.stall.stored = scene.stall.clocks.stored = {kCut + after_cut, kCut + after_cut};
-  };
+  return [=](Scene& scene) { scene.stall.clocks.stored = {kCut + after_cut, kCut + after_cut}; };
 }
 Twist one_host_stored(Duration after_cut) {
-  return [=](Scene& scene) {
-    scene.stall.stored.by_one = scene.stall.clocks.stored.by_one = kCut + after_cut;
-  };
+  return [=](Scene& scene) { scene.stall.clocks.stored.by_one = kCut + after_cut; };
 }
 Twist named(Duration after_cut) {
   return [=](Scene& scene) {
@@ -99,7 +95,7 @@ Twist named(Duration after_cut) {
   };
 }
 Twist host_read(Duration after_cut) {
-  return [=](Scene& scene) { scene.stall.stored.read = kCut + after_cut; };
+  return [=](Scene& scene) { scene.stall.clocks.stored.read = kCut + after_cut; };
 }
 Twist missed_era_at(Duration after_cut) {
   return [=](Scene& scene) { scene.stall.clocks.missed = kCut + after_cut; };
@@ -348,7 +344,9 @@ TEST(Decide, NamesTheWeakestWordThatHelps) {
 
 TEST(Decide, TellsEachObjectionThatLengthensTheWait) {
   const auto why = [](const std::vector<Twist>& twists) { return wait_of(1h, twists).why; };
-  const Twist from = [](Scene& scene) { scene.stall.stored.from = Address::v4(0x7f000009, 7); };
+  const Twist from = [](Scene& scene) {
+    scene.stall.clocks.stored.from = Address::v4(0x7f000009, 7);
+  };
   const auto file = HasSubstr("host at 127.0.0.9:7 holds a time 3595 s ahead");
   EXPECT_THAT(why({}), Not(HasSubstr("objection")));
   EXPECT_THAT(why({hosts_clocks_at(1h + 6s)}), Not(HasSubstr("objection")));

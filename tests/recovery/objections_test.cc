@@ -57,17 +57,13 @@ const Twist kNoHost = on(Word::hosts_gone);
 const Twist kTrust = on(Word::hosts_gone_walls_right);
 
 Twist one_file(Duration past_date) {
-  return [=](Scene& scene) {
-    scene.stall.stored.by_one = scene.stall.clocks.stored.by_one = kDate + past_date;
-  };
+  return [=](Scene& scene) { scene.stall.clocks.stored.by_one = kDate + past_date; };
 }
 Twist two_files(Duration past_date) {
-  return [=](Scene& scene) {
-    scene.stall.stored = scene.stall.clocks.stored = {kDate + past_date, kDate + past_date};
-  };
+  return [=](Scene& scene) { scene.stall.clocks.stored = {kDate + past_date, kDate + past_date}; };
 }
 Twist read_at(Duration past_date) {
-  return [=](Scene& scene) { scene.stall.stored.read = kDate + past_date; };
+  return [=](Scene& scene) { scene.stall.clocks.stored.read = kDate + past_date; };
 }
 Twist others_ahead(Duration by) {
   return [=](Scene& scene) { scene.stall.clocks.usual = kDate + by; };

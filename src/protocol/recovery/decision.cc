@@ -82,7 +82,7 @@ class Outlook {
             .date = std::max(stall.wall, stall.carried.value_or(stall.wall) - carried_excess(era)),
             .lead = std::max(stall.lead.value_or(floor.lead.value_or(0ns)), 0ns),
             .steered = std::max(floor.saved_horizon, newest_)};
-    if (stall.stored.by_two > own_.steered) newest_ = stall.stored.by_two;
+    if (stall.clocks.stored.by_two > own_.steered) newest_ = stall.clocks.stored.by_two;
     if (own_.steered != ClusterTime{}) bound_ = beyond_reads(era, own_.steered);
     saved_ahead_ =
         std::clamp(floor.saved_horizon - floor.horizon, 0ns, SavedHorizon::kFarthestAhead);

@@ -29,7 +29,7 @@ Duration heeded_lag(const Stall& stall, const Proposal& proposal) {
 }  // namespace
 
 std::optional<Objection> hosts_stored_later_frames(const Stall& stall, const Proposal& proposal) {
-  const NewestStored& stored = stall.stored;
+  const NewestStored& stored = stall.clocks.stored;
   const ClusterTime bound = bound_after(stored.by_one, proposal);
   if (bound == ClusterTime{}) return std::nullopt;
   Objection objection{.why = "hosts have stored later frames than these disks hold",

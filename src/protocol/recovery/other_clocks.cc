@@ -11,6 +11,9 @@
 namespace sc {
 namespace {
 
+// A host that nobody has heard for so long may have been mended or replaced.
+constexpr Duration kHostSilentAfter = 1min;
+
 bool is_a_date(Duration wall) { return wall != 0ns && WallEstimate::dated(wall); }
 
 }  // namespace
@@ -46,7 +49,7 @@ void ClockSample::add_if_far(const Reading& reading) {
 void ClockSample::add_host(const Reading& reading, const Address& from) {
   keep(hosts_, reading, kMostHosts, [](const Reading& one) { return one.host.address; });
   add_if_far(reading);
-  extremes_.frames.hear(reading.host, {reading.last.basis, reading.last.read}, from, reading.age);
+  extremes_.frames.hear(reading.host, {reading.last.basis, reading.last.read}, from);
 }
 
 void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall,
@@ -94,7 +97,6 @@ void ClockSample::run_on(Duration elapsed) {
   };
   std::ranges::for_each(hosts_, run);
   std::ranges::for_each(extremes_.clocks, run);
-  extremes_.frames.run_on(elapsed);
   run(operators_);
 }
 

@@ -26,7 +26,7 @@ struct OtherClocks {
   ClusterTime missed;
   // What kManyHosts have reached, of all that were heard. It may hold an era back, but dates none.
   ClusterTime reached_by_many;
-  NewestStored stored;  // of the cluster's scope
+  NewestStored stored;
 
   bool operator==(const OtherClocks&) const = default;
 };

@@ -20,7 +20,6 @@ struct Stall {
   Duration waited{};  // without a frame
   Watch hosts;
   OtherClocks clocks;
-  NewestStored stored;              // the hosts' frames of this very scope
   std::vector<std::string> silent;  // members
 
   Era era;               // the latest that the frame or an anchor's span is of; id 0: none

@@ -14,18 +14,14 @@ HostName HostName::of(const Address& from, uint64_t machine) {
           machine != 0 ? static_cast<uint32_t>(Random(machine)()) : 0};
 }
 
-void StoredFrames::hear(const HostName& host, const StoredTime& stored, const Address& from,
-                        Duration age) {
+void StoredFrames::hear(const HostName& host, const StoredTime& stored, const Address& from) {
   if (WallEstimate::dated(stored.read.time_since_epoch())) read_ = std::max(read_, stored.read);
   const ClusterTime horizon = stored.basis;
-  const File file{.host = host, .horizon = horizon, .from = from, .age = age};
+  const File file{.host = host, .horizon = horizon, .from = from};
   if (horizon == ClusterTime{} || !file.valid()) return;
   const auto same = [&](const File& old) { return old.host.is_host(host); };
   const auto known = std::ranges::find_if(files_, same);
-  if (known != files_.end() && known->horizon == horizon) {
-    known->age = std::min(known->age, age);
-    if (from != Address{}) known->from = from;
-  }
+  if (known != files_.end() && known->horizon == horizon && from != Address{}) known->from = from;
   if (known != files_.end() && known->horizon >= horizon) return;
   std::erase_if(files_, same);
   files_.insert(std::ranges::upper_bound(files_, horizon, std::greater{}, &File::horizon), file);
@@ -33,22 +29,12 @@ void StoredFrames::hear(const HostName& host, const StoredTime& stored, const Ad
 }
 
 void StoredFrames::merge(const StoredFrames& other) {
-  for (const File& file : other.files_)
-    hear(file.host, {file.horizon, other.read_}, file.from, file.age);
-}
-
-void StoredFrames::run_on(Duration elapsed) {
-  for (File& file : files_)
-    file.age = std::min(file.age + std::max(elapsed, 0ns), kHostSilentAfter);
+  for (const File& file : other.files_) hear(file.host, {file.horizon, other.read_}, file.from);
 }
 
 NewestStored StoredFrames::newest() const {
   const auto nth = [&](size_t n) { return n < files_.size() ? files_[n] : File{}; };
-  return {.by_one = nth(0).horizon,
-          .by_two = nth(1).horizon,
-          .read = read_,
-          .from = nth(0).from,
-          .withdrawn = nth(0).age >= kHostSilentAfter};
+  return {.by_one = nth(0).horizon, .by_two = nth(1).horizon, .read = read_, .from = nth(0).from};
 }
 
 }  // namespace sc

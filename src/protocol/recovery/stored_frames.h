@@ -1,6 +1,6 @@
 #pragma once
 
-// Each agent keeps the horizon of a recent frame on its disk, for each scope, and tells it to the
+// Each agent keeps the horizon of a recent frame on its disk, and tells it to the
 // servers while it has no time. Restored disks may have missed frames, and these files then bound
 // the earlier reads without any wall clock.
 
@@ -11,9 +11,6 @@
 #include "protocol/recovery/wall_estimate.h"
 
 namespace sc {
-
-// A host that nobody has heard for so long may have been mended or replaced.
-inline constexpr Duration kHostSilentAfter = 1min;
 
 // Tells hosts apart, by digests. One address or one machine is one host.
 struct HostName {
@@ -33,9 +30,8 @@ struct HostName {
 struct NewestStored {
   ClusterTime by_one;  // host
   ClusterTime by_two;
-  ClusterTime read;        // the latest that any host has stored
-  Address from;            // the host of `by_one`, unless only servers of 0.6.0 have heard it
-  bool withdrawn = false;  // that host has not shown this file for kHostSilentAfter
+  ClusterTime read;  // the latest that any host has stored
+  Address from;      // the host of `by_one`, unless only servers of 0.6.0 have heard it
 
   // No second host bears `by_one` out. The files of hosts that ran to the end are closer.
   bool lone() const { return by_one > by_two + LastEra::kRenewal; }
@@ -43,13 +39,10 @@ struct NewestStored {
   bool operator==(const NewestStored&) const = default;
 };
 
-// The two hosts with the newest frames of one scope. Merging loses nothing, in a fleet of any size.
+// The two hosts with the newest frames. Merging loses nothing, in a fleet of any size.
 class StoredFrames {
  public:
-  // `age` is the time since the host told this.
-  void hear(const HostName& host, const StoredTime& stored, const Address& from = {},
-            Duration age = {});
-  void run_on(Duration elapsed);
+  void hear(const HostName& host, const StoredTime& stored, const Address& from);
   void merge(const StoredFrames& other);
   NewestStored newest() const;
 
@@ -66,13 +59,10 @@ class StoredFrames {
     HostName host;
     ClusterTime horizon;
     Address from;
-    Duration age{};
 
     bool operator==(const File&) const = default;
-    void fields(auto& visit) { visit(host, horizon, from, age); }
-    bool valid() const {
-      return WallEstimate::dated(horizon.time_since_epoch()) && WallEstimate::dated(age);
-    }
+    void fields(auto& visit) { visit(host, horizon, from); }
+    bool valid() const { return WallEstimate::dated(horizon.time_since_epoch()); }
   };
 
   std::vector<File> files_;  // the newest first

@@ -2,14 +2,12 @@
 
 #include <utility>
 
-#include "common/base/vectors.h"
-
 namespace sc {
 namespace {
 
 constexpr Duration kPeriod = 250ms;
 constexpr Duration kLongestQuiet = 10s;
-constexpr size_t kFew = 2;
+constexpr size_t kFew = 4;
 
 }  // namespace
 
@@ -25,15 +23,11 @@ std::vector<ServerId> ClockGossip::due(const ClockSample& sample, const Roster& 
   std::vector<ServerId> targets;
   if (steerer != 0 && steerer != self_.id()) targets.push_back(steerer);
   const std::vector<Member>& members = roster.members;
-  for (const bool anywhere : {false, true}) {
-    const size_t first = random_.below(members.size());
-    const size_t wanted = targets.size() + kFew;
-    for (size_t n = 0; n < members.size() && targets.size() < wanted; ++n) {
-      const Member& member = members[(first + n) % members.size()];
-      if ((anywhere || member.site == self_.site) && member.name != self_.name &&
-          !has(targets, member.id()))
-        targets.push_back(member.id());
-    }
+  const size_t first = random_.below(members.size());
+  const size_t wanted = targets.size() + kFew;
+  for (size_t n = 0; n < members.size() && targets.size() < wanted; ++n) {
+    const ServerId member = members[(first + n) % members.size()].id();
+    if (member != self_.id() && member != steerer) targets.push_back(member);
   }
   return targets;
 }

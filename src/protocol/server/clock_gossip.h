@@ -15,7 +15,7 @@ class ClockGossip {
   ClockGossip(Member self, uint64_t seed) : self_(std::move(self)), random_(seed) {}
 
   void on_frames(LocalTime now) { framed_ = now; }
-  // The cluster's steerer, and a few of the members and of its own site's, which may be cut off.
+  // The steerer, and a few other members, one of which may be the next.
   std::vector<ServerId> due(const ClockSample& sample, const Roster& roster, ServerId steerer,
                             LocalTime now);
 

@@ -31,13 +31,11 @@ bool only_drifted(const Frame& last, const std::vector<ProbeReply>& replies, con
 
 Stall Eras::stall_of(const Frame& last, const Quorum& quorum) const {
   const Era& era = era_.id > last.era.id ? era_ : last.era;
-  const OtherClocks clocks = quorum.other_clocks();
   Stall stall{.frames_lost = quorum.payload_incomplete(),
               .cause = quorum.outage(),
               .waited = quorum.frameless(),
               .hosts = quorum.watch().value_or(Watch{}),
-              .clocks = clocks,
-              .stored = clocks.stored,
+              .clocks = quorum.other_clocks(),
               .era = era,
               .basis = basis_,
               .drifted = drifted_,
