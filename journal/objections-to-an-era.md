@@ -39,7 +39,16 @@ a missed lead, stale and corrupt files, and the word. Most of those runs are far
 
 | of 200,000 | unattended | on a word |
 | --- | --- | --- |
-@ROWS@
+| runs | 100,069 | 99,931 |
+| in order before, and not now | 0 | 0 |
+| out of order before, and in order now | 31 | 177 |
+| an era began before, and none does now | 0 | 0 |
+| it begins later, by under an hour | 3,162 | 3,685 |
+| by more | 119 | 148 |
+| it begins lower, by at most 28 s | 401 | 54 |
+| it leads the servers' wall clocks, before and now | 17,045 and 14,932 | 10,242 and 8,284 |
+
+The table is from a seed that was not used before. The later starts that we looked at all waited for a missed lead.
 
 Its first run showed eight starts that were newly out of order. All were the program's own: it stepped past the old version's start. Once mended, it showed a real difference.
 Where hosts stood in, the new version began up to 50 s sooner and lower, as it no longer waited out the saved horizon. It does so again.
