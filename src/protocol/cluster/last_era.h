@@ -11,23 +11,16 @@
 
 namespace sc {
 
-// How far a host had come when it last wrote its file. 0: it has none.
-struct StoredTime {
-  ClusterTime basis;  // of its span
-  ClusterTime read;   // the upper edge, which goes on rising after frames have stopped
-
-  bool operator==(const StoredTime&) const = default;
-  void fields(auto& visit) { visit(basis, read); }
-};
-
 struct LastEra {
   // The file is renewed once frames or reads are so far past it. An era may wait that long for it.
   static constexpr Duration kRenewal = 30s;
 
-  uint64_t id = 0;  // 0: none
-  Duration lead{};  // of that era's time over the host's wall clock
-  ClusterTime basis;
-  ClusterTime read;  // it travels only in a StoredTime
+  uint64_t id = 0;    // 0: none
+  Duration lead{};    // of that era's time over the host's wall clock
+  ClusterTime basis;  // of the host's span
+  // The upper edge, which goes on rising after frames have stopped. Release 0.6.0 doesn't know it,
+  // so it is not among `fields`.
+  ClusterTime read;
 
   bool stands_for(const LastEra& later, Duration refuse) const {
     return id == later.id && abs(lead - later.lead) < refuse &&

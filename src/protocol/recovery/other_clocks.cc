@@ -49,7 +49,7 @@ void ClockSample::add_if_far(const Reading& reading) {
 void ClockSample::add_host(const Reading& reading, const Address& from) {
   keep(hosts_, reading, kMostHosts, [](const Reading& one) { return one.host.address; });
   add_if_far(reading);
-  extremes_.frames.hear(reading.host, {reading.last.basis, reading.last.read}, from);
+  extremes_.frames.hear(reading.host, reading.last, from);
 }
 
 void ClockSample::hear_host(const Address& from, uint64_t machine, Duration wall,

@@ -14,7 +14,7 @@ HostName HostName::of(const Address& from, uint64_t machine) {
           machine != 0 ? static_cast<uint32_t>(Random(machine)()) : 0};
 }
 
-void StoredFrames::hear(const HostName& host, const StoredTime& stored, const Address& from) {
+void StoredFrames::hear(const HostName& host, const LastEra& stored, const Address& from) {
   if (WallEstimate::dated(stored.read.time_since_epoch())) read_ = std::max(read_, stored.read);
   const ClusterTime horizon = stored.basis;
   const File file{.host = host, .horizon = horizon, .from = from};
@@ -29,7 +29,8 @@ void StoredFrames::hear(const HostName& host, const StoredTime& stored, const Ad
 }
 
 void StoredFrames::merge(const StoredFrames& other) {
-  for (const File& file : other.files_) hear(file.host, {file.horizon, other.read_}, file.from);
+  for (const File& file : other.files_)
+    hear(file.host, {.basis = file.horizon, .read = other.read_}, file.from);
 }
 
 NewestStored StoredFrames::newest() const {

@@ -42,7 +42,7 @@ struct NewestStored {
 // The two hosts with the newest frames. Merging loses nothing, in a fleet of any size.
 class StoredFrames {
  public:
-  void hear(const HostName& host, const StoredTime& stored, const Address& from);
+  void hear(const HostName& host, const LastEra& stored, const Address& from);
   void merge(const StoredFrames& other);
   NewestStored newest() const;
 
