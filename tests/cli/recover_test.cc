@@ -43,18 +43,14 @@ TEST(Found, IsSafeToRepeatButNotTakenForTheFilesOfAClusterThatHasRun) {
     const TempFolder notes("/dev/shm");
     const Running server({program("spanclock-server"), "--config", made["servers"][0]["config"],
                           "--note-dir", notes.path()});
-    EXPECT_TRUE(eventually([&] {
-      return ended(admin({"status", "--check"}), 4, "spanclock found");
-    }));
+    EXPECT_TRUE(
+        eventually([&] { return ended(admin({"status", "--check"}), 4, "spanclock found"); }));
     for (int repeat = 0; repeat < 2; ++repeat) {
       EXPECT_TRUE(ended(admin({"found"}), first ? 0 : 1, first ? "founded" : "has run before"));
     }
-    EXPECT_EQ(eventually(
-                  [&] {
-                    return admin({"status", "--check"}).code == 0;
-                  },
-                  first ? kPatience : 1s),
-              first);
+    EXPECT_EQ(
+        eventually([&] { return admin({"status", "--check"}).code == 0; }, first ? kPatience : 1s),
+        first);
   }
 }
 

@@ -336,9 +336,7 @@ TEST(Decide, NamesTheWeakestWordThatHelps) {
   EXPECT_THAT(remedy(10s, {disks_from_init, unfounded}), alone);
   EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.drifted = true; }}),
               HasSubstr("`spanclock recover --down-for DURATION`"));
-  EXPECT_THAT(remedy(1h, {[](Scene& scene) {
-                       scene.stall.silent = {"s7", "s8"};
-                     }}),
+  EXPECT_THAT(remedy(1h, {[](Scene& scene) { scene.stall.silent = {"s7", "s8"}; }}),
               HasSubstr("--no-host-survived --down s7,s8`"));
 }
 

@@ -91,7 +91,7 @@ class Outlook {
   }
 
   Way quickest_way() const {
-    const Way waiting = unattended();
+    Way waiting = unattended();
     if (!stall_->vouched) return waiting;
     const Word word = stall_->word;
     const Duration settles_in = settling(own_.era) - *stall_->vouched;

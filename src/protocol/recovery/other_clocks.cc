@@ -41,9 +41,8 @@ void ClockSample::keep(std::vector<Reading>& list, const Reading& reading, size_
 // A clock that has been set back leaves the list, while other servers may still pass its old
 // reading around. Nothing renews that, so it gives way once it is as old as that of a silent host.
 void ClockSample::add_if_far(const Reading& reading) {
-  keep(extremes_.clocks, reading, kManyHosts, [](const Reading& one) {
-    return std::pair{one.age >= kHostSilentAfter, -one.corrected()};
-  });
+  keep(extremes_.clocks, reading, kManyHosts,
+       [](const Reading& one) { return std::pair{one.age >= kHostSilentAfter, -one.corrected()}; });
 }
 
 void ClockSample::add_host(const Reading& reading, const Address& from) {
