@@ -317,7 +317,7 @@ TEST(NoTakeover, ByAServerOfAnotherCluster) {
   world.run(5s);
   EXPECT_TRUE(world.commits());
   EXPECT_EQ(world.takeovers(), 0);
-  EXPECT_GT(world.quorum(0).rejected_packets(), 0);
+  EXPECT_GT(world.status(0).rejected_packets, 0);
   EXPECT_EQ(world.quorum(2).standing(), Standing::catching_up);
 }
 
@@ -376,7 +376,7 @@ TEST(Majority, IsBackAtWorkSoonAfterALongPause) {
   world.run(60s);
   EXPECT_THAT(world.wait_of(1), HasSubstr("only 2 of 7 servers answer, and a majority is 4"));
   EXPECT_THAT(world.wait_of(1), HasSubstr("start or reconnect s0, s3, s4 and 2 more"));
-  EXPECT_GE(world.quorum(1).wait(world.now())->so_far, 59s);
+  EXPECT_GE(world.status(1).wait->so_far, 59s);
   for (Index n = 3; n < 7; ++n) world.resume(n);
   EXPECT_LE(world.takeover_time(), 600ms);
   ASSERT_TRUE(world.calm_down());
@@ -402,9 +402,7 @@ TEST(OneWayCut, AFollowerThatNobodyHearsSaysSo) {
   world.run(5s);
   EXPECT_THAT(world.wait_of(mute), testing::HasSubstr("the steerer doesn't hear it"));
   for (const Index other : world.followers()) {
-    ServerStatus status;
-    world.quorum(other).describe(status);
-    EXPECT_EQ(status.standing == Standing::following, other != mute);
+    EXPECT_EQ(world.status(other).standing == Standing::following, other != mute);
   }
   world.heal();
   world.run(1s);

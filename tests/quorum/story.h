@@ -26,7 +26,7 @@ class Story : public World {
   Index leader() const { return steerer().value(); }
   size_t takeovers() const { return history.elections() - founding_elections_; }
   std::string wait_of(Index server) {
-    const auto wait = quorum(server).wait(now());
+    const auto wait = status(server).wait;
     return wait ? wait->why + "; " + wait->remedy : "";
   }
   bool is_member(Index server) {

@@ -170,8 +170,7 @@ class Swarm {
   // A later steerer shows no earlier roster.
   void note_shown_roster() {
     const auto steerer = world_.steerer();
-    ServerStatus status;
-    if (steerer) world_.quorum(*steerer).describe(status);
+    const ServerStatus status = steerer ? world_.status(*steerer) : ServerStatus{};
     if (status.standing != Standing::steering) return;
     const Epoch epoch = world_.quorum(*steerer).epoch();
     if (epoch < shown_.first) return;

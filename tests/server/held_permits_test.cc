@@ -38,7 +38,7 @@ class HoldingPermits : public testing::Test {
         quorum->on_saved(save->serial, true, now, out);
       }
     }
-    ASSERT_TRUE(quorum->settled()) << quorum->wait(now).value_or(Wait{}).why;
+    ASSERT_TRUE(quorum->settled()) << quorum->status(now).wait.value_or(Wait{}).why;
   }
   void propose(Duration mark) {
     frame.permits->mark = ClusterTime{mark};
@@ -46,13 +46,17 @@ class HoldingPermits : public testing::Test {
     offer();
   }
   void offer() { permits.offer(frame, /*is_new=*/true, *quorum, {{kClusterScope, 0, site.id}}); }
-  size_t first_pins() { return permits.take_committed(*quorum).pins.size(); }
+  size_t first_pins() {
+    committed = quorum->take_ready().committed.value_or(committed);
+    return permits.take_committed(committed).pins.size();
+  }
 
   const ScopeKey site{Scope::site, id_of("a")};
   ServerSetup setup{.keys = {7, {Key{}}}};
   LocalTime now;
   Actions out;
   std::optional<Quorum> quorum;
+  quorum::Position committed;
   Frame frame;
   HeldPermits permits;
 };

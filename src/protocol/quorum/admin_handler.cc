@@ -24,7 +24,7 @@ void AdminHandler::on_request(const ForwardedRequest& request,
   const ServerId steerer = election_->known_steerer();
   const bool local = std::holds_alternative<AskRoster>(request.request.ask);
   if (!local && !forwarder && steerer != 0 && steerer != context_->self) {
-    context_->transport.send_any(steerer, Packed(request), context_->now);
+    context_->transport.send_any(steerer, Packed(request));
     return;
   }
   if (forwarder && !election_->leader()) return;

@@ -113,9 +113,9 @@ void Followers::broadcast(const Heartbeat& heartbeat, const Packed& whole) {
     const bool by_itself = !brief || (lacks && follower.missed);
     if (lacks && !by_itself) lacking.push_back(seat);
     const Packed& message = by_itself ? whole : *brief;
-    context_->transport.send_any(server, message, now);
+    context_->transport.send_any(server, message);
     const bool cut_off = now - follower.heard_directly >= context_->timing().relay_after();
-    if (cut_off && context_->transport.relay(server, now) == 0) {
+    if (cut_off && context_->transport.relay(server) == 0) {
       if (!search) search.emplace(*context_, [&](ServerId one) { return answers_directly(one); });
       search->send(server, message, now - follower.heard);
     }
@@ -350,7 +350,7 @@ Bytes Followers::quiet_seats() const {
   });
 }
 
-uint64_t Followers::reached(uint64_t Follower::* field) const {
+uint64_t Followers::reached(uint64_t Follower::*field) const {
   const Membership& membership = context_->membership();
   bool all_proven = true;
   const auto seated = [&](size_t seat) {

@@ -50,7 +50,7 @@ void Moves::on(const AddressClaim& claim, const Sender& sender) {
   const bool announced = sender.server == server && claim.round == 0;
   if (const ServerId steerer = election_->steerer();
       announced && steerer != 0 && steerer != context_->self && steerer != server) {
-    transport.send_any(steerer, Packed(claim), context_->now);
+    transport.send_any(steerer, Packed(claim));
   }
   const Member claimed = moved(*known, claim.address, claim.wan_address);
   if (claimed == *known) {

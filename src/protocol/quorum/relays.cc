@@ -36,7 +36,7 @@ void RelaySearch::send(ServerId to, const Packed& message, Duration silence) {
 
 void Questions::ask(ServerId to, const Packed& message) {
   const LocalTime now = context_->now;
-  context_->transport.send_any(to, message, now);
+  context_->transport.send_any(to, message);
   Open& open = open_.try_emplace(to, Open{.directly = now}).first->second;
   const LocalTime asked = open.by_any_way.value_or(now);
   open.by_any_way = asked;
@@ -60,7 +60,7 @@ void Questions::on_answer(ServerId from, ServerId via) {
   }
   const LocalTime now = context_->now;
   const auto asked = std::exchange(found->second.by_any_way, std::nullopt);
-  const ServerId used = context_->transport.relay(from, now);
+  const ServerId used = context_->transport.relay(from);
   if (overdue(found->second.directly) && (used == 0 || used == via || (asked && overdue(*asked))))
     context_->transport.use_relay(from, via, now + context_->timing().longest_round_trip());
 }

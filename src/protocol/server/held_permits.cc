@@ -16,8 +16,8 @@ void HeldPermits::offer(const Frame& frame, bool is_new, const Quorum& quorum,
     offered_->permits[scope] = permit_in(frame, {scope, ids[scope]});
 }
 
-Pins HeldPermits::take_committed(const Quorum& quorum) {
-  if (!offered_ || !quorum.committed(offered_->position)) return {};
+Pins HeldPermits::take_committed(const quorum::Position& committed) {
+  if (!offered_ || !committed.covers(offered_->position)) return {};
   held_ = *std::exchange(offered_, std::nullopt);
   Pins first;
   for (const Scope scope : kScopes) {

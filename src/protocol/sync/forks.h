@@ -15,6 +15,8 @@ struct Forks {
   struct Fork {
     Epoch resumed_in = 0;
     uint64_t from = 0;
+
+    bool operator==(const Fork&) const = default;
   };
 
   std::array<Fork, 3> last;  // oldest first
@@ -30,6 +32,8 @@ struct Forks {
     }
     return own;
   }
+
+  bool operator==(const Forks&) const = default;
 };
 
 }  // namespace sc
