@@ -32,7 +32,8 @@ TEST(Ready, ReportsEachChangeOnce) {
   const Roster roster{.members = {{"1", "a", address, address}}};
   ServerSetup setup{.self = roster.members[0], .disk = founding_record(7, roster)};
   setup.keys.cluster = 7;
-  Quorum quorum(setup, {});
+  OutageMonitor monitor;
+  Quorum quorum(setup, monitor, {});
   const auto is_quiet = [&] {
     const Ready again = quorum.take_ready();
     return !again.left_history && !again.members && !again.payload && !again.committed &&

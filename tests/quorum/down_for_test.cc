@@ -24,7 +24,7 @@ class DownForWord : public testing::Test {
     ASSERT_EQ(repeat(), Kind::pending);
     ASSERT_EQ(repeat(), Kind::pending);
   }
-  std::optional<DownFor> standing() { return world.quorum(steerer).down_for(); }
+  DownFor* standing() { return world.quorum(steerer).down_for(); }
 
   Story world{{.members = 3}};
   Index steerer = world.leader();
@@ -33,15 +33,17 @@ class DownForWord : public testing::Test {
 
 TEST_F(DownForWord, IsNotTakenAgainFromARepeatedRequest) {
   give();
-  ASSERT_EQ(standing(), (DownFor{ticket, 60s}));
-  world.quorum(steerer).conclude({ticket, 60s}, {});
+  ASSERT_TRUE(standing());
+  EXPECT_EQ(standing()->length, 60s);
+  standing()->result.emplace();
   EXPECT_EQ(repeat(), Kind::done);
   EXPECT_FALSE(standing());
 }
 
 TEST_F(DownForWord, EndsWithItsRefusal) {
   give();
-  world.quorum(steerer).conclude({ticket, 60s}, fail("a host knows better"));
+  ASSERT_TRUE(standing());
+  standing()->result = fail("a host knows better");
   EXPECT_EQ(repeat(), Kind::refused);
   EXPECT_EQ(repeat(), Kind::stale);
   EXPECT_FALSE(standing());

@@ -47,7 +47,7 @@ class Floors : public testing::Test, public World {
     return std::get<Outcome>(call(*this, asked, {AskRecover{offer.ticket, word, 0ns, wall}}));
   }
   Quorum& leader() { return quorum(steerer().value()); }
-  Duration lead() { return leader().any_wall_bound().value() - leader().furthest_wall(); }
+  Duration lead() { return leader().stall().carried.value() - leader().stall().wall; }
 
  private:
   quorum::DiskRecord blank_;
@@ -83,7 +83,7 @@ TEST_F(Floors, ANewerDiskCountsBesideTheNoteOfAnOlderOne) {
   start_on(Disks(3, disk_at(kYesterday, 0s)));
   for (Index n = 0; n < size(); ++n) kill(n);
   start_on(Disks(3, disk_at(kToday, 200s)));
-  EXPECT_EQ(leader().floor().saved_horizon, kToday + 50s);
+  EXPECT_EQ(leader().stall().floor.saved_horizon, kToday + 50s);
   EXPECT_EQ(lead() / 1s, 200);
 }
 
@@ -98,7 +98,7 @@ TEST_F(Floors, OneNewerDiskRaisesAllOthersAndIsNotOutvoted) {
   for (Index n = 0; n < size(); ++n) power_off(n);
   (*this)[newer].disk.reset();
   start_on(disks_of(*this));
-  EXPECT_EQ(leader().floor().saved_horizon, kToday + 50s);
+  EXPECT_EQ(leader().stall().floor.saved_horizon, kToday + 50s);
 }
 
 TEST_F(Floors, OneSlowWallClockGivesNoLead) {
@@ -107,7 +107,7 @@ TEST_F(Floors, OneSlowWallClockGivesNoLead) {
     disks[slow] = disk_at(kToday, 24h);
     start_on(disks);
     EXPECT_EQ(lead() / 1s, 0);
-    EXPECT_EQ(leader().lead_of_most().value_or(1h) / 1s, 0);
+    EXPECT_EQ(leader().stall().lead.value_or(1h) / 1s, 0);
     for (Index n = 0; n < size(); ++n) power_off(n);
   }
 }
@@ -126,17 +126,17 @@ TEST_F(Floors, NoWordIsKeptWhileAFarWallClockBlocksTheEra) {
 
 TEST_F(Floors, AHostsClockOutlivesItsSilence) {
   start_on(Disks(3, disk_at(kToday, 0s)));
-  leader().hear_host({}, {.wall = kFirstDate + 9h});
+  hear(steerer().value(), {.wall = kFirstDate + 9h});
   run(20s);
-  EXPECT_GT(leader().other_clocks().usual, ClusterTime{kFirstDate + 9h + 19s});
+  EXPECT_GT(leader().stall().clocks.usual, ClusterTime{kFirstDate + 9h + 19s});
 }
 
 TEST_F(Floors, TrustingTheHostsHoldsBackNoEra) {
   start_on(Disks(3, disk_at(kToday, 0s)));
   EXPECT_EQ(vouch(Word::hosts_right, 9h).kind, Outcome::Kind::refused);
-  EXPECT_EQ(leader().other_clocks().usual, ClusterTime{});
+  EXPECT_EQ(leader().stall().clocks.usual, ClusterTime{});
   vouch(Word::none, 9h);
-  EXPECT_GT(leader().other_clocks().usual, ClusterTime{kFirstDate + 9h});
+  EXPECT_GT(leader().stall().clocks.usual, ClusterTime{kFirstDate + 9h});
 }
 
 ClusterTime at(Duration ahead) { return ClusterTime{kFirstDate + ahead}; }

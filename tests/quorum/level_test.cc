@@ -85,7 +85,7 @@ TEST(FeatureLevel, FourOutlastsDisksFromBeforeItIfAHostHasSeenIt) {
     world[server].disk = backup[server];
     world.start(server);
   }
-  world.quorum(2).hear_host(heard, {.own_scopes = true});
+  world.quorum(2).hear_host(heard, /*own_scopes=*/true);
   world.run(5s);
   ASSERT_FALSE(world.steerer());
   ASSERT_THAT(recover(world, 0), kDone);

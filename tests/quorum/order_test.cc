@@ -21,8 +21,8 @@ class Minority : public Story {
   // A host that asks server 3, and needs `searching` to look for other steerers.
   void hear_host(Duration searching) {
     const ClusterTime time{kFirstDate + now().time_since_epoch()};
-    quorum(3).hear_host({}, {Address::v4(9, 1), Era{3, 100, 150, 250ms}, Span{time, time},
-                             ClusterTime{kFirstDate}, true, false, 0, searching});
+    hear(3, {Address::v4(9, 1), Era{3, 100, 150, 250ms}, Span{time, time}, ClusterTime{kFirstDate},
+             true, false, 0, searching});
   }
 
   RecoveryOffer offer;

@@ -24,8 +24,9 @@ class HoldingPermits : public testing::Test {
 
   void reboot() {
     ++setup.random_seed;
-    quorum.emplace(setup, now);
-    quorum->set_wall(400'000h);
+    monitor = {};
+    monitor.wall = 400'000h;
+    quorum.emplace(setup, monitor, now);
     quorum->hear_host({});
     permits = {};
     settle();
@@ -55,6 +56,7 @@ class HoldingPermits : public testing::Test {
   ServerSetup setup{.keys = {7, {Key{}}}};
   LocalTime now;
   Actions out;
+  OutageMonitor monitor;
   std::optional<Quorum> quorum;
   quorum::Position committed;
   Frame frame;

@@ -59,7 +59,10 @@ OscillatorGuard::Observation OscillatorGuard::observe(const RawReading& now) {
   reconsider_scale(now);
   start_oscillator(now);
   const Instant after{baseline_.oscillator, now.counter};
-  return {after, Parting{before, after, counted + gap.least(), counted + gap.most()}};
+  return {after, Parting{.before = before,
+                         .after = after,
+                         .least = counted + gap.least(),
+                         .most = counted + gap.most()}};
 }
 
 void OscillatorGuard::refine(const RawReading& now) {
@@ -68,7 +71,10 @@ void OscillatorGuard::refine(const RawReading& now) {
 
   if (now.counter - baseline_.reading.counter >= kBaselineLife) {
     // An oscillator keeps its first markers, so their noise can't add up.
-    baseline_.reading = {now.counter, now.witness, now.blur, baseline_.reading.markers};
+    baseline_.reading = {.counter = now.counter,
+                         .witness = now.witness,
+                         .blur = now.blur,
+                         .markers = baseline_.reading.markers};
     rival_.reset();
   }
   if (baseline_.scale.error == 0) return;  // exact by construction

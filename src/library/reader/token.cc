@@ -59,7 +59,8 @@ std::optional<Token> Token::parse(const char* text) {
   if ((!rest.empty() && !are_later_fields(rest)) || era == 0 || scope >= SPANCLOCK_SCOPES ||
       scope_id == 0 || time > INT64_MAX)
     return std::nullopt;
-  return Token{ClusterTime{Duration{time}}, {cluster, era, scope, scope_id}};
+  return Token{ClusterTime{Duration{time}},
+               {.cluster = cluster, .era = era, .scope = scope, .scope_id = scope_id}};
 }
 
 void Token::write(char* out) const {

@@ -103,7 +103,12 @@ Clock::Reading Clock::read() {
   const auto seen = guard_.observe(raw);
   own_.note(sample, seen.instant);
   const uint64_t missed = missed_steps_.observe(source, steps, count);
-  return {seen.instant, seen.parting, sample.wall + source.wall_error(), restored, steps, missed};
+  return {.instant = seen.instant,
+          .parting = seen.parting,
+          .wall = sample.wall + source.wall_error(),
+          .restored = restored,
+          .wall_steps = steps,
+          .missed_steps = missed};
 }
 
 void Clock::expect_packets() {

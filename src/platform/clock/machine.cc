@@ -143,8 +143,10 @@ Result<Machine> Machine::identify() {
   const std::string offsets = TRY(namespace_offsets());
   struct statfs filesystem{};
   const bool hidden = statfs(kBootId, &filesystem) == 0 && filesystem.f_type != PROC_SUPER_MAGIC;
-  return Machine{boot, namespace_offset(offsets, "monotonic"),
-                 namespace_offset(offsets, "boottime"), hidden};
+  return Machine{.boot = boot,
+                 .monotonic_offset = namespace_offset(offsets, "monotonic"),
+                 .boottime_offset = namespace_offset(offsets, "boottime"),
+                 .boot_hidden = hidden};
 }
 
 RawReading Machine::read() const {
@@ -153,10 +155,10 @@ RawReading Machine::read() const {
   const auto boottime = bracketed(CLOCK_MONOTONIC, [] { return system_clock(CLOCK_BOOTTIME); });
   const Duration suspended =
       (boottime.value - boottime_offset) - (boottime.middle() - monotonic_offset);
-  return {LocalTime{witness.middle() - monotonic_offset},
-          witness.value,
-          witness.width() / 2 + 1ns,
-          {boot, suspended, 0}};
+  return {.counter = LocalTime{witness.middle() - monotonic_offset},
+          .witness = witness.value,
+          .blur = witness.width() / 2 + 1ns,
+          .markers = {boot, suspended, 0}};
 }
 
 Duration Machine::wall_steps() const {

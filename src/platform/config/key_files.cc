@@ -131,7 +131,12 @@ Result<HostKeys> read_host_keys(const Table& top) {
 
 }  // namespace
 
-ServerKeys generate_keys() { return {random_u64(), {new_key(1)}, {new_key(1)}, {new_key(1)}}; }
+ServerKeys generate_keys() {
+  return {.cluster = random_u64(),
+          .server = {new_key(1)},
+          .admin = {new_key(1)},
+          .host_master = {new_key(1)}};
+}
 
 AdminKeys admin_keys_of(const ServerKeys& keys) { return {keys.cluster, keys.admin}; }
 
@@ -162,8 +167,10 @@ bool takes_back(const KeyStage& stage, const ServerKeys& before, const ServerKey
 
 Result<ServerKeys> load_server_keys(const Path& file) {
   const Table top = TRY(open_keys(file, "server"));
-  return top.finish(ServerKeys{read_id(top, "cluster"), read_ring(top, "server"),
-                               read_ring(top, "admin"), read_ring(top, "host_master")});
+  return top.finish(ServerKeys{.cluster = read_id(top, "cluster"),
+                               .server = read_ring(top, "server"),
+                               .admin = read_ring(top, "admin"),
+                               .host_master = read_ring(top, "host_master")});
 }
 
 Result<AdminKeys> load_admin_keys(const Path& file) {

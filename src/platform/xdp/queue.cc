@@ -123,7 +123,8 @@ std::span<const Received> XdpQueue::receive() {
   for (uint32_t n = 0; n < count; ++n) {
     const xdp_desc& place = *xsk_ring_cons__rx_desc(&rings_->rx, at + n);
     const auto [flow, monotonic, payload] = read_frame({&rings_->memory[place.addr], place.len});
-    received_.push_back({flow.from, flow.to.ip, payload, monotonic + to_wall});
+    received_.push_back(
+        {.from = flow.from, .to = flow.to.ip, .bytes = payload, .stamp = monotonic + to_wall});
     flows_.push_back(flow);
     lent_.push_back(place.addr);
   }

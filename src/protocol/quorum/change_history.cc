@@ -84,7 +84,8 @@ bool ChangeHistory::prevails(const ChangeHistory& other) const {
 }
 
 ChangeHistory ChangeHistory::brief() const {
-  ChangeHistory brief{changes, saved, resumed_in, forced_in};
+  ChangeHistory brief{
+      .changes = changes, .saved = saved, .resumed_in = resumed_in, .forced_in = forced_in};
   if (!branches.empty()) brief.branches.push_back(branches.back());
   return brief;
 }

@@ -3,17 +3,6 @@
 #include "protocol/quorum/election.h"
 
 namespace sc::quorum {
-namespace {
-
-// Needs the heartbeat's membership.
-bool is_unheard(const Heartbeat& heartbeat, const Context& context) {
-  if (!context.store.on_roster()) return false;
-  const Membership& membership = context.membership();
-  const auto seat = static_cast<size_t>(membership.find(context.self) - membership.seats().data());
-  return seat / 8 < heartbeat.unheard.size() && (heartbeat.unheard[seat / 8] >> seat % 8 & 1) != 0;
-}
-
-}  // namespace
 
 Election::Election(Context& context)
     : context_(&context),
@@ -74,8 +63,7 @@ void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
   last_leader_.successors = heartbeat.successors;
   last_leader_.transferee = heartbeat.transferee;
   last_leader_.outage = heartbeat.outage.cause;
-  context_->seconds_to_era = heartbeat.outage.seconds_left;
-  context_->furthest_wall = heartbeat.furthest_wall;
+  context_->monitor->seconds_to_era = heartbeat.outage.seconds_left;
   if (heartbeat.receipts) context_->receipts = *heartbeat.receipts;
   note_hearing(heartbeat);
   if (now < last_leader_.majority_due) support(heartbeat);
@@ -91,7 +79,9 @@ void Election::note_hearing(const Heartbeat& heartbeat) {
   if (heartbeat.head.membership == context_->store.head().membership) {
     since.reset();
     context_->quiet = heartbeat.quiet_or_unheard();
-    last_leader_.deaf = is_unheard(heartbeat, *context_);
+    last_leader_.deaf =
+        context_->store.on_roster() &&
+        has_seat(heartbeat.unheard, context_->membership().seat_of(context_->self).value());
   } else {
     since = since.value_or(context_->now);
     context_->quiet.reset();
@@ -107,7 +97,8 @@ void Election::support(const Heartbeat& heartbeat) {
       std::min(now + timing.takeover, last_leader_.majority_due);
   voted_for_ = 0;
   sticky_until_ = last_leader_.heard_until - timing.takeover + timing.stickiness();
-  rival_until_ = forced_until_ = now;
+  rival_until_ = now;
+  context_->end_order();
   inquiries_.stop();
   context_->note_contact();
   reported_steerer_ = 0;
@@ -157,13 +148,21 @@ void Election::withdraw_failed_vote(const Heartbeat& heartbeat) {
 void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
   const Store& store = context_->store;
   const auto stall = context_->stall();
-  context_->transport.reply(
-      sender,
-      Packed(Ack{epoch, beat, sender.via == 0, store.state().incarnation, store.state().promised,
-                 store.head().position, store.saved().position, store.state().heard, kFeatureLevel,
-                 stall, context_->stalled() ? context_->wall : 0ns,
-                 stall && stall->watch.readers_disagree, !context_->proven,
-                 stall ? store.head().floor : EraFloor{}, stall && stall->watch.had_frames}));
+  context_->transport.reply(sender,
+                            Packed(Ack{.epoch = epoch,
+                                       .beat = beat,
+                                       .direct = sender.via == 0,
+                                       .incarnation = store.state().incarnation,
+                                       .promised = store.state().promised,
+                                       .held = store.head().position,
+                                       .saved = store.saved().position,
+                                       .heard = store.state().heard,
+                                       .stall = stall,
+                                       .wall = context_->stalled() ? context_->monitor->wall : 0ns,
+                                       .readers_disagree = stall && stall->watch.readers_disagree,
+                                       .unproven = !context_->proven,
+                                       .floor = stall ? store.head().floor : EraFloor{},
+                                       .had_frames = stall && stall->watch.had_frames}));
 }
 
 void Election::on(const Fetched& fetched, const Sender& /*sender*/) {
@@ -208,7 +207,7 @@ void Election::resign(ServerId transferee, std::string_view why) {
 }
 
 void Election::step_down(std::string_view why) {
-  context_->events.push_back({Event::Kind::stepped_down, leader_->epoch(), 0, std::string(why)});
+  context_->log(Event::Kind::stepped_down, leader_->epoch(), std::string(why));
   last_leader_ = {.sender = {context_->self}, .heard_until = context_->now};
   turns_from_ = context_->now + context_->timing().takeover;
   leader_.reset();
@@ -223,7 +222,7 @@ ServerId Election::steerer() const {
 Outage::Cause Election::outage() const {
   if (!context_->watch()) return Outage::Cause::none;
   if (steerer() == 0) return Outage::Cause::no_steerer;
-  return leader_ ? leader_->followers().outage() : last_leader_.outage;
+  return leader_ ? leader_->followers().stall().cause : last_leader_.outage;
 }
 
 ServerId Election::recent_transferee() const {

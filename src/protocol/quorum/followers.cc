@@ -5,14 +5,10 @@
 #include <utility>
 
 #include "common/base/vectors.h"
-#include "protocol/cluster/witnesses.h"
 #include "protocol/quorum/relays.h"
 
 namespace sc::quorum {
 namespace {
-
-// An operator is called only once the hosts have had this long to give the time back.
-constexpr Duration kHandbacksTake = 2s;
 
 // Up to so many datagrams, or followers, the steerer sends each follower the payload itself.
 constexpr size_t kMostDatagrams = 256;
@@ -190,14 +186,13 @@ Follower Followers::find(ServerId server) const {
   if (server == context_->self) {
     const Store& store = context_->store;
     constexpr uint64_t kEveryBeat = std::numeric_limits<uint64_t>::max();
-    return {store.state().incarnation,
-            kEveryBeat,
-            kEveryBeat,
-            store.head().position.sequence,
-            sequence_in(epoch_, store.saved().position),
-            false,
-            context_->now,
-            context_->now};
+    return {.incarnation = store.state().incarnation,
+            .beat = kEveryBeat,
+            .direct_beat = kEveryBeat,
+            .held = store.head().position.sequence,
+            .saved = sequence_in(epoch_, store.saved().position),
+            .heard = context_->now,
+            .heard_directly = context_->now};
   }
   const auto found = followers_.find(server);
   return found == followers_.end() ? unheard_ : found->second;
@@ -208,13 +203,32 @@ bool Followers::heard_within(ServerId server, Duration within) const {
   return follower.incarnation != 0 && context_->now - follower.heard <= within;
 }
 
-std::optional<StallReport> Followers::stall_at(size_t seat) const {
+StallReports::Answer Followers::answer_at(size_t seat) const {
   const ServerId server = context_->membership().id(seat);
-  if (server == context_->self) return context_->stall();
   const Follower follower = find(server);
-  const bool current = follower.held >= payload_entry_;
-  return current && heard_within(server, context_->timing().longest_round_trip()) ? follower.stall
-                                                                                  : std::nullopt;
+  StallReports::Answer answer{&context_->membership().seats()[seat].member, may_be_running(seat)};
+  if (server == context_->self) {
+    answer.report = context_->stall();
+  } else if (follower.held >= payload_entry_ && answer.may_be_running) {
+    answer.report = follower.stall;
+  }
+  const Duration wall = server == context_->self ? context_->monitor->wall : follower.wall;
+  if (answer.report && WallEstimate::dated(wall)) answer.wall = wall;
+  return answer;
+}
+
+Stall Followers::stall() const {
+  const Membership& membership = context_->membership();
+  std::vector<StallReports::Answer> answers(membership.seats().size());
+  for (size_t seat = 0; seat < answers.size(); ++seat) answers[seat] = answer_at(seat);
+  return pooled(
+      {.answers = std::move(answers),
+       .reached_by_majority = [&](const auto& value) { return membership.reached(value); },
+       .roster = context_->store.roster().get(),
+       .hosts = watch(),
+       .stalled_for = context_->stalled() ? std::optional{context_->stalled_for()} : std::nullopt,
+       .has_frame = !context_->store.head().payload.empty(),
+       .floor = context_->store.head().floor});
 }
 
 std::optional<Watch> Followers::watch() const {
@@ -235,105 +249,6 @@ bool Followers::may_be_running(size_t seat) const {
          context_->timing().longest_round_trip();
 }
 
-uint64_t Followers::reached_in_a_site(const std::function<uint64_t(size_t)>& value) const {
-  const auto& seats = context_->membership().seats();
-  std::vector<Testimony<uint64_t>> values;
-  values.reserve(seats.size());
-  for (size_t seat = 0; seat < seats.size(); ++seat)
-    values.push_back({seats[seat].member.site_id(), context_->membership().id(seat), value(seat)});
-  return strongest_borne_out(std::move(values), std::greater{}, *context_->store.roster())
-      .value_or(0);
-}
-
-// A frame takes enough servers of one site, and they need the time.
-Outage::Cause Followers::outage() const {
-  using enum Outage::Cause;
-  const auto all = watch();
-  if (!all) return none;
-  if (reached_in_a_site([&](size_t seat) { return may_be_running(seat); }) == 0) return few_servers;
-  // A server that has yet to answer this steerer may have it.
-  const auto keeps_time = [&](size_t seat) {
-    const auto report = stall_at(seat);
-    return report ? report->watch.keeps_time : may_be_running(seat);
-  };
-  if (reached_in_a_site(keeps_time) != 0) return none;
-  if (context_->store.head().payload.empty() && all->era == 0 && !all->keeps_time) return unfounded;
-  if (context_->stalled_for() < kHandbacksTake) return none;
-  return all->readers.empty() ? time_lost : few_hosts;
-}
-
-Duration Followers::frameless() const {
-  if (!context_->stalled()) return 0ns;
-  const auto counted = [&](size_t seat) {
-    return stall_at(seat).value_or(StallReport{}).frameless.count();
-  };
-  return Duration(std::min(context_->membership().reached(counted), reached_in_a_site(counted)));
-}
-
-std::optional<ClusterTime> Followers::own_bound_of_most() const {
-  const uint64_t reached = context_->membership().reached([&](size_t seat) {
-    return stall_at(seat)
-        .value_or(StallReport{})
-        .wall_bound.value_or(ClusterTime{})
-        .time_since_epoch()
-        .count();
-  });
-  return reached == 0 ? std::nullopt : std::optional{ClusterTime{Duration(reached)}};
-}
-
-std::optional<ClusterTime> Followers::wall_bound() const {
-  const bool measured = own_bound_of_most() || context_->store.head().floor.carried(usual_wall());
-  return measured ? any_wall_bound() : std::nullopt;
-}
-
-// Without a majority no broken clock is outvoted, but too high a bound costs only the date. The
-// floor's lead comes last, since it may have been measured against other wall clocks.
-std::optional<ClusterTime> Followers::any_wall_bound() const {
-  std::optional<ClusterTime> bound = own_bound_of_most();
-  if (bound) return bound;
-  for (const size_t seat : context_->membership().succession())
-    bound = std::max(bound, stall_at(seat).value_or(StallReport{}).wall_bound);
-  return bound ? bound : context_->store.head().floor.carried(usual_wall());
-}
-
-std::optional<Duration> Followers::lead_of_most() const {
-  if (!own_bound_of_most()) return std::nullopt;
-  return Duration(context_->membership().reached([&](size_t seat) {
-    const auto bound = stall_at(seat).value_or(StallReport{}).wall_bound;
-    return bound ? std::max(bound->time_since_epoch() - wall_at(seat), 0ns).count() : 0;
-  }));
-}
-
-Duration Followers::usual_wall() const {
-  return Duration(
-      context_->membership().reached([&](size_t seat) { return wall_at(seat).count(); }));
-}
-
-Duration Followers::wall_at(size_t seat) const {
-  const ServerId server = context_->membership().id(seat);
-  const Duration wall = server == context_->self ? context_->wall : find(server).wall;
-  return stall_at(seat) && WallEstimate::dated(wall) ? wall : 0ns;
-}
-
-ClusterTime Followers::furthest_wall() const {
-  const Membership& membership = context_->membership();
-  Duration furthest{};
-  for (const size_t seat : membership.succession()) furthest = std::max(furthest, wall_at(seat));
-  const Duration usual = usual_wall();
-  return ClusterTime{usual == 0ns ? furthest : std::min(furthest, usual + kFurthestWallLead)};
-}
-
-std::optional<std::string> Followers::wall_in_dispute() const {
-  const Membership& membership = context_->membership();
-  const auto answers = [&](size_t seat) { return stall_at(seat).has_value(); };
-  if (std::ranges::all_of(membership.succession(), answers)) return std::nullopt;
-  const ClusterTime furthest = furthest_wall();
-  for (const size_t seat : membership.succession()) {
-    if (ClusterTime{wall_at(seat)} > furthest) return membership.seats()[seat].member.name;
-  }
-  return std::nullopt;
-}
-
 bool Followers::is_unheard(ServerId server) const {
   return context_->now - find(server).heard > context_->timing().resign_after();
 }
@@ -350,7 +265,7 @@ Bytes Followers::quiet_seats() const {
   });
 }
 
-uint64_t Followers::reached(uint64_t Follower::*field) const {
+uint64_t Followers::reached(uint64_t Follower::* field) const {
   const Membership& membership = context_->membership();
   bool all_proven = true;
   const auto seated = [&](size_t seat) {

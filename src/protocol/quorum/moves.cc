@@ -19,7 +19,10 @@ Moves::Moves(Context& context, Election& election, Member self)
     : context_(&context), election_(&election), self_(std::move(self)) {}
 
 Packed Moves::own_claim(uint64_t round) const {
-  return Packed(AddressClaim{context_->self, self_.address, self_.wan_address, round});
+  return Packed(AddressClaim{.server = context_->self,
+                             .address = self_.address,
+                             .wan_address = self_.wan_address,
+                             .round = round});
 }
 
 std::optional<Member> Moves::own_move() const {
@@ -61,8 +64,10 @@ void Moves::on(const AddressClaim& claim, const Sender& sender) {
              check != checks_.end() && check->second.member == claimed) {
     check->second.answered = check->second.answered || claim.round == check->second.round;
   } else if (validate(Roster{.members = {claimed}})) {
-    checks_[server] = {claimed, context_->fresh_id(),
-                       context_->now + context_->timing().longest_round_trip(), context_->now};
+    checks_[server] = {.member = claimed,
+                       .round = context_->fresh_id(),
+                       .ends = context_->now + context_->timing().longest_round_trip(),
+                       .challenge_at = context_->now};
   }
 }
 

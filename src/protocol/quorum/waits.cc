@@ -63,15 +63,14 @@ Wait without_steerer(const Turnout& turnout, const Context& context) {
             "has that roster, and gives it up"};
   }
   if (turnout.answering >= nearly_all(members) && !context.contacted()) {
-    return {"the servers have rebooted, and no host has reached them to confirm their disks",
-            "check the network; failing that, they go on by themselves", 0ns,
-            context.listens_until - context.now};
+    return {.why = "the servers have rebooted, and no host has reached them to confirm their disks",
+            .remedy = "check the network; failing that, they go on by themselves",
+            .left = context.listens_until - context.now};
   }
   if (turnout.silent.empty()) return {"the servers are electing a steerer", "wait"};
-  const bool timeless = context.watcher && context.watcher->has_witness() &&
-                        turnout.watch.listened && turnout.watch.readers.empty() &&
-                        !turnout.watch.keeps_time && !context.own_time.wall_estimate &&
-                        turnout.seated == 0;
+  const bool timeless = context.monitor->has_witness() && turnout.watch.listened &&
+                        turnout.watch.readers.empty() && !turnout.watch.keeps_time &&
+                        !context.monitor->own_time.has_span && turnout.seated == 0;
   const std::string remedy =
       fmt::format("start or reconnect {}; if they are down and will stay so, {}",
                   list(turnout.silent, membership),

@@ -7,7 +7,11 @@ namespace sc {
 EraFloor EraFloor::of(ByteView payload, const WallEstimate& holders) {
   const Frame frame = frame_in(payload).value_or(Frame{});
   if (frame.era.id == 0) return {};
-  EraFloor floor{frame.era, frame.horizon, frame.saved_horizon, frame.hold, frame.lead};
+  EraFloor floor{.era = frame.era,
+                 .horizon = frame.horizon,
+                 .saved_horizon = frame.saved_horizon,
+                 .hold = frame.hold,
+                 .lead = frame.lead};
   floor.lead_is_of_most = frame.lead && !frame.lead_disputed;
   if (!floor.lead && holders.era == frame.era) floor.lead = holders.lead();
   return floor;

@@ -112,7 +112,8 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
   const Duration searching = std::min(claim.searching, kLongestSearchRound);
   if (claim.live) window_ = std::max(window_, searching);
   if (claim.live && (claim.span.half_width() <= claim.era.refuse || claim.reads_in_a_scope)) {
-    const HostTime said{claim.from, claim.era, claim.span.center(), claim.clock};
+    const HostTime said{
+        .from = claim.from, .era = claim.era, .time = claim.span.center(), .clock = claim.clock};
     const bool dated = claim.bounds && WallEstimate::dated(claim.bounds->latest.time_since_epoch());
     hear_reader(said, dated ? claim.bounds : std::nullopt, now);
   }

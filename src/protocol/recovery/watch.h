@@ -47,8 +47,7 @@ struct HostClaim {
   Duration searching{};           // it may yet find frames elsewhere, and will say so within this
   bool reads_in_a_scope = false;  // narrower than the cluster's, where spans stay readable longer
   std::optional<HostBounds> bounds;
-  Duration wall{};  // these three as in HostRequest
-  bool own_scopes = false;
+  Duration wall{};  // these two as in HostRequest
   LastEra last_era;
 };
 
@@ -77,7 +76,7 @@ struct Watch {
   Epoch epoch = 0;
   // Only an `Ack` carries these two.
   bool readers_disagree = false;  // a server has heard just two, which can't both be right
-  bool had_frames = false;        // as in `Context`
+  bool had_frames = false;        // as in `OutageMonitor`
 
   // `other` was taken `age` ago, and its readers' times have run on since.
   void add(const Watch& other, Duration age);

@@ -48,7 +48,9 @@ class ClusterSteerer final : private Mandate {
   ServerId cluster_steerer() const override { return quorum_->steerer(); }
   bool committed() const override { return !quorum_->payload_incomplete() && quorum_->settled(); }
   bool settled() const override { return quorum_->settled(); }
-  void on_probe() override { word_ = quorum_->down_for(); }
+  void on_probe() override {
+    if (DownFor* word = quorum_->down_for()) word->probed = true;
+  }
   std::optional<Frame> propose(Framer& framer, const Frame& last, std::vector<ProbeReply> replies,
                                const std::vector<ServerId>& anchors, Mail& out) override;
   void on_announce() override;
@@ -69,9 +71,6 @@ class ClusterSteerer final : private Mandate {
   Duration saved_lead_ = steerer_.frame().lead.value_or(0ns);
   std::map<ScopeKey, std::pair<TetherRequest, LocalTime>> requests_;  // and when each came
   std::optional<LocalTime> founding_since_;
-  std::optional<LocalTime> word_since_;
-  std::optional<DownFor> word_;      // an operator's, which came before this round's probes
-  std::optional<DownFor> credited_;  // by the newest frame, until that is committed
   // Of the step that is under way.
   LocalTime now_;
   Actions* actions_ = nullptr;

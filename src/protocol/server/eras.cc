@@ -1,6 +1,7 @@
 #include "protocol/server/eras.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/cluster/witnesses.h"
 
@@ -29,26 +30,11 @@ bool only_drifted(const Frame& last, const std::vector<ProbeReply>& replies, con
 
 }  // namespace
 
-Stall Eras::stall_of(const Frame& last, const Quorum& quorum) const {
+Stall Eras::completed(Stall stall, const Frame& last) const {
   const Era& era = era_.id > last.era.id ? era_ : last.era;
-  Stall stall{.frames_lost = quorum.payload_incomplete(),
-              .cause = quorum.outage(),
-              .waited = quorum.frameless(),
-              .hosts = quorum.watch().value_or(Watch{}),
-              .clocks = quorum.other_clocks(),
-              .era = era,
-              .basis = basis_,
-              .drifted = drifted_,
-              .floor = quorum.floor(),
-              .wall = quorum.furthest_wall(),
-              .wall_excess = quorum.furthest_wall() - quorum.usual_wall(),
-              .carried = quorum.any_wall_bound(),
-              .lead = quorum.lead_of_most(),
-              .most_carry = quorum.wall_bound(era.id).has_value(),
-              .wall_in_dispute = quorum.wall_in_dispute(),
-              .down_for = quorum.down_for().value_or(DownFor{}).length,
-              .word = quorum.word()};
-  if (stall.word == Word::hosts_gone) stall.not_before = quorum.not_before();
+  stall.most_carry &= std::exchange(stall.era, era).id == era.id;
+  stall.basis = basis_;
+  stall.drifted = drifted_;
   // The floor's lead was measured against wall clocks that may not be the usual ones now.
   if (const auto lead = stall.floor.lead; lead && !stall.lead && stall.carried) {
     stall.other_date = std::min(stall.wall + *lead, *stall.carried + stall.wall_excess);
@@ -66,20 +52,20 @@ Step Eras::on_round(const Frame& last, const Era& era, const std::vector<ProbeRe
     }
   }
   drifted_ = !has_time && only_drifted(last, replies, *quorum.roster());
-  if (ends_old_spans(quorum.word()) && !quorum.watch().value_or(Watch{}).keeps_time) {
-    vouched_at_ = std::min(vouched_at_.value_or(Duration::max()), quorum.frameless());
+  Stall stall = quorum.stall();
+  if (ends_old_spans(stall.word) && !stall.hosts.keeps_time) {
+    vouched_at_ = std::min(vouched_at_.value_or(Duration::max()), stall.waited);
   } else {
     vouched_at_.reset();
   }
-  Stall stall = stall_of(last, quorum);
   stall.has_time = has_time;
-  const Step step = decide(last, quorum.roster()->settings, stall);
+  const Step step = decide(last, quorum.roster()->settings, completed(std::move(stall), last));
   const bool early = ++idle_rounds_ < kRoundsBeforeFounding;
   return early && std::holds_alternative<BeginEra>(step) ? Listen{} : step;
 }
 
 Step Eras::outlook(const Frame& last, const Quorum& quorum, LocalTime now) const {
-  Stall stall = stall_of(last, quorum);
+  Stall stall = completed(quorum.stall(), last);
   for (const Member& member : quorum.roster()->members) {
     if (!quorum.responsive(member.id(), kSilentAfter, now)) stall.silent.push_back(member.name);
   }
@@ -87,8 +73,8 @@ Step Eras::outlook(const Frame& last, const Quorum& quorum, LocalTime now) const
 }
 
 History Eras::begin(const Frame& last, const BeginEra& step, const Quorum& quorum) const {
-  const uint64_t known =
-      std::max({last.era.id, era_.id, quorum.floor().era.id, quorum.watch().value_or(Watch{}).era});
+  const Stall stall = quorum.stall();
+  const uint64_t known = std::max({last.era.id, era_.id, stall.floor.era.id, stall.hosts.era});
   return {.frame = {.era = quorum.roster()->settings.era(std::max(quorum.epoch(), known + 1))},
           .not_before = step.start};
 }

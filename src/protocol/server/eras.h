@@ -27,7 +27,8 @@ class Eras {
   void on_frame() { *this = {}; }
 
  private:
-  Stall stall_of(const Frame& last, const Quorum& quorum) const;
+  // Adds what the anchors have shown.
+  Stall completed(Stall stall, const Frame& last) const;
 
   uint32_t idle_rounds_ = 0;
   // The latest that the anchors have shown.

@@ -61,7 +61,10 @@ void RecentPins::add(const Pin& pin, const Rates& rates) {
   }
   constexpr Duration kRounding = 3ns;  // `at` is so far outside the exact line
   past.span = past.span.padded(kRounding);
-  track_ = {past, {pin.at.ticks, pin.span, rates.held_per_tick}, from, pin.at.ticks + pin.hold};
+  track_ = {.past = past,
+            .held = {pin.at.ticks, pin.span, rates.held_per_tick},
+            .from = from,
+            .until = pin.at.ticks + pin.hold};
 }
 
 }  // namespace sc

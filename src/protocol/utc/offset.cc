@@ -6,8 +6,10 @@ UtcOffset UtcOffset::of(const UtcSpan& utc, bool leap, const Span& time,
                         const RateRange& real_per_cluster) {
   const ClusterTime at = time.center();
   const UtcTime same{at.time_since_epoch()};
-  return {at, utc.earliest - same + real_per_cluster.least(at - time.latest),
-          utc.latest - same + real_per_cluster.most(at - time.earliest), leap};
+  return {.at = at,
+          .least = utc.earliest - same + real_per_cluster.least(at - time.latest),
+          .most = utc.latest - same + real_per_cluster.most(at - time.earliest),
+          .leap = leap};
 }
 
 void UtcOffset::allow_for_leaps_since(const UtcOffset& origin) {

@@ -52,8 +52,10 @@ struct UtcOffset {
   // The same, as of another time.
   UtcOffset moved(ClusterTime to, const RateRange& real_per_cluster) const {
     const Duration elapsed = to - at;
-    UtcOffset there{to, least + (real_per_cluster.least(elapsed) - elapsed),
-                    most + (real_per_cluster.most(elapsed) - elapsed), leap};
+    UtcOffset there{.at = to,
+                    .least = least + (real_per_cluster.least(elapsed) - elapsed),
+                    .most = most + (real_per_cluster.most(elapsed) - elapsed),
+                    .leap = leap};
     // An offset knows nothing of a leap second that is over, or not yet announced.
     if (leap || elapsed < -1s || elapsed > kLeapNotice) [[unlikely]]
       there.allow_for_leaps_since(*this);

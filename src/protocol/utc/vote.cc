@@ -42,9 +42,10 @@ std::optional<UtcOffset> outvoted(std::span<const UtcOffset> heard, size_t refer
 
   // The sound ones all contain the truth, so at least this many are wrong.
   if (votes.size() - most_in_agreement(votes) >= majority) return std::nullopt;
-  return UtcOffset{at, by_majority(std::greater{}, &UtcOffset::least),
-                   by_majority(std::less{}, &UtcOffset::most),
-                   by_majority(std::less{}, &UtcOffset::leap)};
+  return UtcOffset{.at = at,
+                   .least = by_majority(std::greater{}, &UtcOffset::least),
+                   .most = by_majority(std::less{}, &UtcOffset::most),
+                   .leap = by_majority(std::less{}, &UtcOffset::leap)};
 }
 
 bool majority_agrees(std::span<const UtcOffset> heard, size_t references, ClusterTime at,

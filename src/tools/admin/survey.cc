@@ -289,7 +289,7 @@ void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now
   const Answer* before = best_informed();
   const uint64_t wanted = before != nullptr ? before->status.roster_version : 0;
   contacts_[contact].server = status.id;
-  Answer answer{status, contact, now, whole->history};
+  Answer answer{.status = status, .contact = contact, .heard = now, .history = whole->history};
   // One server may answer at several addresses. Only its history tells it from a namesake.
   const auto [first, last] = answers_.equal_range(status.id);
   auto entry =

@@ -23,7 +23,7 @@ namespace {
 constexpr Duration kLeadWorthTelling = 1s;
 
 template <class T>
-Duration quantile(const std::vector<T>& all, Duration T::*part, double share = 0.5) {
+Duration quantile(const std::vector<T>& all, Duration T::* part, double share = 0.5) {
   auto values = mapped(all, part);
   std::ranges::sort(values);
   const double rank = share * static_cast<double>(values.size() - 1);
@@ -258,7 +258,8 @@ std::set<std::string> sites_of(const Roster& roster) {
 
 std::optional<ScopeStatus> time_in(const ServerStatus& status, Scope scope) {
   if (scope == Scope::cluster && status.span)
-    return ScopeStatus{scope, kClusterScope, *status.span, status.parts};
+    return ScopeStatus{
+        .scope = scope, .id = kClusterScope, .span = *status.span, .parts = status.parts};
   const auto found = std::ranges::find(status.scopes, scope, &ScopeStatus::scope);
   return found != status.scopes.end() ? std::optional(*found) : std::nullopt;
 }
@@ -300,7 +301,11 @@ std::vector<SitePair> measured_pairs(const ClusterView& view) {
       if (near == nullptr || far == view.roster.members.end() || near->site == far->site) continue;
       const auto [a, b] = std::minmax(near->site, far->site);
       const Duration skew = n < status.skews.size() ? status.skews[n] : 0ns;
-      reports[{a, b}].push_back({a, b, round_trip, {}, a == near->site ? skew : -skew});
+      reports[{a, b}].push_back({.site_a = a,
+                                 .site_b = b,
+                                 .round_trip = round_trip,
+                                 .floor = {},
+                                 .skew = a == near->site ? skew : -skew});
     }
   }
   std::vector<SitePair> pairs;

@@ -52,7 +52,8 @@ void ask_to_forget(FleetCaller& caller, size_t server, const AskVerdicts& ask) {
   caller.ask(server, ask, [&caller, server, ask](Answer& answer, Time /*received*/) {
     const uint64_t ticket = std::get<Verdicts>(answer).ticket;
     if (ticket != 0 && !ask.is_valid_at(ticket))
-      ask_to_forget(caller, server, {ask.hosts, true, ticket, ask.retire});
+      ask_to_forget(caller, server,
+                    {.hosts = ask.hosts, .forget = true, .ticket = ticket, .retire = ask.retire});
   });
 }
 
@@ -60,7 +61,10 @@ void ask_to_forget(FleetCaller& caller, size_t server, std::span<const uint64_t>
                    bool retire) {
   for (auto& some : in_requests(hosts))
     ask_to_forget(caller, server,
-                  AskVerdicts{std::move(some), true, AskVerdicts::kTicketWanted, retire});
+                  AskVerdicts{.hosts = std::move(some),
+                              .forget = true,
+                              .ticket = AskVerdicts::kTicketWanted,
+                              .retire = retire});
 }
 
 class CensusTaker {
@@ -263,7 +267,11 @@ class CensusTaker {
 }  // namespace
 
 CensusTarget CensusTarget::of(const Roster& roster, AdminKeys keys, Duration timeout) {
-  CensusTarget target{std::move(keys), roster.members, timeout, nullptr, roster.settings.host_poll};
+  CensusTarget target{.keys = std::move(keys),
+                      .servers = roster.members,
+                      .timeout = timeout,
+                      .socket = nullptr,
+                      .host_poll = roster.settings.host_poll};
   for (const Member& member : roster.members) {
     const SiteId site = id_of(member.site);
     if (roster.gives_time(site) && roster.sources_needed(site) == 1)

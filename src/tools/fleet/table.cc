@@ -217,7 +217,11 @@ Spreads HostTable::answer_to(const AskSpreads& ask, Duration now) const {
     std::ranges::partial_sort_copy(spreads_.sites, sites, std::greater{}, &Spread::hosts,
                                    &Spread::hosts);
   }
-  return {sites, spreads_.full, now - listens_from_, spreads_.missing, spreads_.rates};
+  return {.sites = sites,
+          .full = spreads_.full,
+          .listening = now - listens_from_,
+          .missing = spreads_.missing,
+          .rates = spreads_.rates};
 }
 
 std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {

@@ -116,8 +116,10 @@ Result<> File::open(const FieldNames& names, Buffer& buffer) {
 
 File::Chunk File::reserve(size_t size) {
   size = std::min<uint64_t>(size, size_ - reserved_);
-  const Chunk chunk{chunks_++, reserved_, size,
-                    std::min<uint64_t>(size, std::max(furthest_, reserved_) - reserved_)};
+  const Chunk chunk{.turn = chunks_++,
+                    .offset = reserved_,
+                    .size = size,
+                    .seen = std::min<uint64_t>(size, std::max(furthest_, reserved_) - reserved_)};
   reserved_ += size;
   furthest_ = std::max(furthest_, reserved_);
   return chunk;

@@ -216,7 +216,8 @@ void Merger::plan_slices() {
   for (size_t at = 0; const Lane& lane : lanes_)
     for (const Run& run : lane.runs) {
       if (run.first > *frontier) break;
-      views_.push_back({run.first, run.last, run.seqs, run.stamps.data()});
+      views_.push_back(
+          {.first = run.first, .last = run.last, .seqs = run.seqs, .stamps = run.stamps.data()});
       for (; at < run.seqs.size(); at += stride) samples.push_back(run.seqs[at]);
       at -= run.seqs.size();
     }

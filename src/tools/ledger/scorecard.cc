@@ -84,7 +84,10 @@ void Chain::remember(const Stamp& stamp) {
   if (group == groups_.end()) {
     groups_.push_back({stamp.origin});
     for (const Scope scope : kScopes)
-      groups_.back().extremes[scope] = {stamp, stamp, stamp.start(scope), stamp.end(scope)};
+      groups_.back().extremes[scope] = {.starts_last = stamp,
+                                        .ends_last = stamp,
+                                        .first_start = stamp.start(scope),
+                                        .first_end = stamp.end(scope)};
     return;
   }
   for (const Scope scope : kScopes)
@@ -117,8 +120,10 @@ std::vector<std::pair<Origin, PerScope<Bounds>>> Chain::bounds() const {
     PerScope<Bounds> bounds;
     for (const Scope scope : kScopes) {
       const Extremes& of = group.extremes[scope];
-      bounds[scope] = {of.first_start, of.first_end, of.starts_last.start(scope),
-                       of.ends_last.end(scope)};
+      bounds[scope] = {.first_start = of.first_start,
+                       .first_end = of.first_end,
+                       .last_start = of.starts_last.start(scope),
+                       .last_end = of.ends_last.end(scope)};
     }
     all.emplace_back(group.origin, bounds);
   }

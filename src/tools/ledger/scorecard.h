@@ -64,8 +64,10 @@ struct Bounds {
   Position last_end;
 
   void add(const Bounds& other) {
-    *this = {std::min(first_start, other.first_start), std::min(first_end, other.first_end),
-             std::max(last_start, other.last_start), std::max(last_end, other.last_end)};
+    *this = {.first_start = std::min(first_start, other.first_start),
+             .first_end = std::min(first_end, other.first_end),
+             .last_start = std::max(last_start, other.last_start),
+             .last_end = std::max(last_end, other.last_end)};
   }
 };
 

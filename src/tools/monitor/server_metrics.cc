@@ -110,10 +110,10 @@ void add_scopes(Exposition& out, const ServerSnapshot& snapshot) {
   const auto own = [&](Scope scope, std::string_view name) {
     const auto& all = snapshot.status.steering;
     const auto steering = std::ranges::find(all, ScopeKey{scope, id_of(name)}, &ScopeSteering::key);
-    return Own{{{"kind", name_of(scope)}, {"scope", name}},
-               time_in(snapshot.status, scope),
-               steering != all.end() ? *steering : ScopeSteering{},
-               expected_seconds(snapshot, scope)};
+    return Own{.labels = {{"kind", name_of(scope)}, {"scope", name}},
+               .time = time_in(snapshot.status, scope),
+               .steering = steering != all.end() ? *steering : ScopeSteering{},
+               .expected = expected_seconds(snapshot, scope)};
   };
   std::vector<Own> scopes{own(Scope::site, snapshot.self.site)};
   const auto& roster = snapshot.roster;

@@ -34,8 +34,10 @@ Stretch judge(const Span& period, const Evidence& evidence, const Question& ques
   const RateRange& rate = evidence.real_per_cluster;
   const Duration drift = std::max(rate.most(half) - half, half - rate.least(half));
   const UtcOffset& offset = evidence.offset;
-  return {period, std::max(-offset.least, offset.most) + drift + question.margin, offset.at,
-          std::max(offset.least, -offset.most) - question.margin > question.limit};
+  return {.period = period,
+          .worst = std::max(-offset.least, offset.most) + drift + question.margin,
+          .worst_at = offset.at,
+          .certain = std::max(offset.least, -offset.most) - question.margin > question.limit};
 }
 
 }  // namespace
