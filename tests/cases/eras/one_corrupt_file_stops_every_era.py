@@ -63,7 +63,7 @@ with World() as w:
     host = f"host at {w.real}.{w.number('wild')}:"
     named = not corrupt or until(lambda: host in str(w.status().get("waits")), 60)
     until(recover, 40, "no recovery")
-    reads = until(lambda: all(map(w.now, SOUND + IN_SITE)), 120)
+    reads = until(lambda: all(map(w.now, SOUND + IN_SITE)), 30)
     count = sum(disorder([r for r in w.reads if r[4] in names])[0] for names in (SOUND, IN_SITE))
     verdict(
         not named or not reads or count,
