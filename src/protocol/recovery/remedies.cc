@@ -28,7 +28,7 @@ std::string era_command(const EraAdvice& advice) {
     return command("", "the servers' wall clocks are right if the disks are old copies");
   if (advice.needed == Word::hosts_gone_walls_right)
     return command(" --trust-wall-clocks", "the servers' wall clocks ran true through the outage");
-  return command(" --not-before TIME", "the cluster's time has never passed TIME");
+  return command(" --not-before TIME", "no scope's time has ever passed TIME");
 }
 
 std::string era_remedy(const EraAdvice& advice) {
