@@ -30,7 +30,7 @@ The servers hold and hear the same in both. So here the hosts must date the era.
 | Let hosts stand in if the date was behind a frame when the count began. | That is nearly the old rule. It dates eras that a few more minutes of waiting would have kept at the date. |
 | **Let them stand in only if the date is still behind a committed frame when the count ends, and under no word.** | Built. |
 
-The sample of 31 clocks therefore stays, and with it most of the lines that were to go. **The rule is no shorter than before.** With the new flag and the messages for `status`, it is longer.
+The sample of 31 clocks therefore stays, and with it most of the lines that were to go. **The rule is no shorter than before.** With the new flag and the messages for `status`, and less what they replace, `src/protocol` grew by 95 lines.
 
 ## Old against new
 
