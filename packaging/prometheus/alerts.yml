@@ -251,6 +251,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The agent on {{ $labels.instance }} gets no time in some scope; `spanclock why` says why."
+      - alert: SpanclockScopeLeased
+        expr: max by (kind, scope) (spanclock_host_scope_leased) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} {{ $labels.scope }} steers apart from the cluster, and its narrow reads now depend on its own servers."
       - alert: SpanclockHostTooWide
         expr: >
           spanclock_host_half_width_seconds

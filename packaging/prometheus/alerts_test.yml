@@ -139,6 +139,19 @@ tests:
           - {labels: '{alertname="SpanclockScopeTooWide"}', value: 1}
           - {labels: '{alertname="SpanclockSiteHostsTooWide"}', value: 1}
           - {labels: '{alertname="SpanclockHostTooWide"}', value: 2}
+  - name: A scope that goes on by leases is named once, however many hosts it has
+    interval: 1m
+    input_series:
+      - series: 'spanclock_host_scope_leased{instance="h1", kind="site", scope="east"}'
+        values: 0x4 1x10
+      - series: 'spanclock_host_scope_leased{instance="h2", kind="site", scope="east"}'
+        values: 0x4 1x10
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 8m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockScopeLeased"}', value: 1}
   - name: A restart puts a site at risk only briefly, and a site of one server never is
     interval: 1m
     input_series:

@@ -115,6 +115,19 @@ TEST(DoubtBook, ALaterWindowEndsNoSoonerThanOneThatTheLastAgentLeft) {
   EXPECT_EQ(latest.to, kNoon + 1min);
 }
 
+TEST(DoubtBook, AResumeDoubtsTheLeasedReadsSinceTheLastTest) {
+  const auto windows = [](const std::optional<HeldLease>& lease, Duration later) {
+    DoubtBook book({.complete_since = kNoon - 1h}, {}, kNoon);
+    book.note_reads({{}, kEra, Estimate{kSynced, span_after(0s)}}, kSynced + 5s, lease);
+    book.allow_for_resume({{}, kEra, Estimate{kSynced + later, span_after(later)}});
+    book.note({}, span_after(later), kNoon + later);
+    return book.windows_after(kNoon - 1h);
+  };
+  EXPECT_TRUE(covers(windows(HeldLease{kNoon + kLease}, 20s), 0s, 5s));
+  EXPECT_FALSE(windows(HeldLease{kNoon + kLease}, 5s));
+  EXPECT_FALSE(windows(std::nullopt, 20s));
+}
+
 TEST(DoubtBook, ANewEraDoubtsTheReadsSinceTheLastTest) {
   DoubtBook book({.complete_since = kNoon - 1h}, {}, kNoon);
   book.note_reads({{}, kEra, sound().estimate}, kSynced + 30s);

@@ -57,6 +57,47 @@ TEST_F(Scopes, TheNarrowestScopeThatTellsThemApartDecides) {
                     HasSubstr(R"("gap_ns":1,)"), HasSubstr(R"("earliest_ns":32)")));
 }
 
+TEST_F(Scopes, ALongGapInANarrowerScopeIsADurationOnlyIfNoResumeLiesInIt) {
+  add_file(
+      "id,host,earliest_ns,latest_ns,timescale,site_earliest_ns,site_latest_ns,site_timescale\n"
+      "a,h1,0,0,,1000000000,1000000001,nj\n"
+      "b,h1,0,0,,1050000001,1050000002,nj\n"
+      "c,h2,0,0,,6000000001,6000000002,nj\n"
+      "d,h2,7000000000,7500000000,c,7000000000,7000000001,nj\n"
+      "e,h2,9000000000,9500000000,c,9000000001,9000000002,nj\n");
+  const auto gap_ms = [&](const char* first, const char* second) {
+    return check_pair(options, first, second).value().distance_ns / 1'000'000;
+  };
+  EXPECT_EQ(gap_ms("a", "b"), 50);
+  EXPECT_EQ(gap_ms("a", "c"), 100);
+  EXPECT_EQ(gap_ms("c", "a"), 100);
+  EXPECT_EQ(gap_ms("d", "e"), 1500);
+  EXPECT_THAT(to_text(check_pair(options, "a", "c").value()), HasSubstr("made no step"));
+
+  const auto list = [&](std::string_view unbroken_since) {
+    options.doubtful_paths = {folder + "/list"};
+    std::ofstream(options.doubtful_paths[0])
+        << "host,kind,from_ns,to_ns,scope,unbroken_since_ns\nh1,clear,1,2000000000,site,1\n"
+        << "h2,clear,1,10000000000,site," << unbroken_since << "\n";
+  };
+  list("1000000000");
+  EXPECT_EQ(gap_ms("a", "c"), 5000);
+  EXPECT_EQ(gap_ms("c", "a"), 5000);
+  for (const char* since : {"3000000000", ""}) {
+    list(since);
+    EXPECT_EQ(gap_ms("a", "c"), 100);
+    EXPECT_EQ(gap_ms("c", "a"), 100);
+  }
+}
+
+TEST_F(Scopes, OnlyAShortResolutionHoldsAcrossAResume) {
+  outcome_of_rows("a,0,0,,,,,1,99000000,nj\nb,0,0,,,,,2,3,nj\n");
+  EXPECT_THAT(to_text(findings), HasSubstr("are in the claimed order.\n"));
+  outcome_of_rows("a,0,0,,,,,1,101000000,nj\nb,0,0,,,,,2,3,nj\n");
+  EXPECT_THAT(to_text(findings), HasSubstr("unless a site or region resumed"));
+  EXPECT_THAT(to_json(findings), HasSubstr(R"("resolution_excepts_resumes":true)"));
+}
+
 TEST_F(Scopes, OtherClustersErasAndScopesAreUnrelated) {
   const std::string first = "a,1,2," + text_of({1, 5, SPANCLOCK_SCOPE_SITE, 7}) + ",,,,,,\n";
   for (const std::string& other :

@@ -1,6 +1,7 @@
 // Tokens, their conversion between scopes, and fake clocks with scopes.
 
 #include "fixture.h"
+#include "library/reader/conversion.h"
 
 namespace sc::test {
 namespace {
@@ -214,6 +215,35 @@ TEST_F(TokensOnAPage, AScopeWithErasOfItsOwnConvertsOnlyBackToWhereTheHandleSawI
   host.sync();
   EXPECT_EQ(error_converting(spanclk::Clock(page, "site"), token), SPANCLOCK_ERR_NO_CONVERSION);
   EXPECT_TRUE(eventually([&] { return error_converting(early, token) == SPANCLOCK_OK; }));
+}
+
+TEST_F(TokensOnAPage, NoStampIsConvertedAcrossAResumeOfEitherScope) {
+  const spanclk::Clock cluster(page);
+  const spanclk::Clock site(page, "site");
+  const std::string of_cluster = cluster.next_token().text;
+  const std::string of_site = site.next_token().text;
+  std::this_thread::sleep_for(5ms);
+  host.terms[Scope::site].unbroken_since = true_time() + 2h;
+  host.sync(1ms);
+  EXPECT_EQ(error_converting(site, of_cluster), SPANCLOCK_ERR_NO_CONVERSION);
+  EXPECT_EQ(error_converting(cluster, of_site), SPANCLOCK_ERR_NO_CONVERSION);
+  EXPECT_EQ(error_converting(site, of_site), SPANCLOCK_OK);
+  EXPECT_EQ(error_converting(spanclk::Clock(page, "jersey"), of_cluster), SPANCLOCK_OK);
+  EXPECT_EQ(error_converting(cluster, site.next_token().text), SPANCLOCK_OK);
+}
+
+TEST(Conversion, ALeasedSpanReachesNoFurtherThanItsExpiry) {
+  const ClusterTime now{kEpoch};
+  const ScopeNow base{.span = {now, now}, .era = kEra, .in_clusters_era = true};
+  ScopeNow leased = base;
+  leased.expiry = now + 1s;
+  const auto converts = [&](Duration ahead, const ScopeNow& from, const ScopeNow& to) {
+    return convert({now + ahead, {.era = kEra.id}}, from, to).has_value();
+  };
+  EXPECT_TRUE(converts(900ms, leased, leased));
+  EXPECT_TRUE(converts(2s, base, base));
+  EXPECT_FALSE(converts(2s, leased, base));
+  EXPECT_FALSE(converts(2s, base, leased));
 }
 
 TEST_F(TokensOnAPage, ARefusedScopeOrANewEraEndsConversions) {

@@ -68,7 +68,7 @@ TEST(Slot, ALeasedOneIsReadUntilJustBeforeItsExpiry) {
         const SlotRead read = read_slot(page.slot, host.node().read(), 1s, page.held, page.course);
         if (read.refusal == Refusal::none) highest = read.span.latest;
       }
-      EXPECT_LE(highest, expiry);
+      EXPECT_LE(highest, expiry - kAcrossAResume);
       EXPECT_GT(highest, expiry - kLeaseNotice / 2);
       EXPECT_EQ(DelayedSlot::of(host.slot(), {}).until(expiry - kLease).slot.era.refuse, 0ns);
     }

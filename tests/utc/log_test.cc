@@ -191,6 +191,14 @@ TEST_F(UtcLog, ASitesOffsetTakesTwoServers) {
   EXPECT_THAT(offset_us(kNoon + 5s, {"--scope", "east"}), between(-100, 250));
 }
 
+TEST_F(UtcLog, NoEntryIsCarriedBackAcrossAResume) {
+  Entry resumed = entry(kNoon + 4s, 30ms);
+  resumed.unbroken_since[Scope::site] = kNoon + 3s;
+  Writer writer(folder / "s1", "s1");
+  for (const Entry& one : {entry(kNoon), resumed}) must(writer.append(one));
+  EXPECT_THAT(offset_us(kNoon + 2s, {"--scope", "east", "--trust-one-server"}), between(-600, 600));
+}
+
 // They may hold the word of references that were dismissed when their servers stopped.
 TEST_F(UtcLog, LogsThatHaveEndedHaveNoVoteOnASitesOffset) {
   write(kNoon, 10s, 20ms, 1, "s1");

@@ -31,6 +31,10 @@ struct Leased {
 // before any read is refused.
 inline constexpr Duration kLeaseNotice = 500ms;
 
+// No read of a leased span comes closer than this to its expiry. So a read from before a resume and
+// one from after it are at least so far apart, both in real time and in the scope's.
+inline constexpr Duration kAcrossAResume = 100ms;
+
 inline bool serves_hosts(const Span& leased, ClusterTime expiry) {
   return is_live(leased, expiry - kLeaseNotice);
 }

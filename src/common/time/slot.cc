@@ -220,7 +220,8 @@ DelayedSlot DelayedSlot::until(ClusterTime expiry) const {
   const LocalTime later = slot.estimate.as_of + kLater;
   const ClusterTime latest =
       std::max(at(later).latest, estimate.latest + slot.per_tick.most(kLater));
-  const Duration room = std::min<Duration>(expiry - latest - kReadMargin - kRounding, 1h);
+  const Duration room =
+      std::min<Duration>(expiry - kAcrossAResume - latest - kReadMargin - kRounding, 1h);
   DelayedSlot limited = *this;
   limited.slot.era.refuse = 0ns;
   if (room < 0ns) return limited;

@@ -23,9 +23,13 @@ bool rates_hold(const Token& stamp, const ScopeNow& from, const ScopeNow& to, co
   const bool from_steady = stamp.timescale.era == from.era.id;
   const bool one_era = from.in_clusters_era && to.in_clusters_era && from.era.id == to.era.id;
   const bool to_steady = one_era || to.in_era_since <= bounds.earliest;
-  // On to a stamp in the future: neither can begin one before it.
-  return from_steady && to_steady && stays_readable_until(from, stamp.time) &&
-         stays_readable_until(to, bounds.latest);
+  // Nor has either resumed.
+  const bool unbroken = from.unbroken_since <= stamp.time && to.unbroken_since <= bounds.earliest;
+  // On to a stamp in the future: neither can begin one before it. A base span holds the time after
+  // a resume too, but a leased one doesn't.
+  const bool leased_until_then = stamp.time <= from.expiry && bounds.latest <= to.expiry;
+  return from_steady && to_steady && unbroken && leased_until_then &&
+         stays_readable_until(from, stamp.time) && stays_readable_until(to, bounds.latest);
 }
 
 std::optional<Span> convert(const Token& stamp, const ScopeNow& from, const ScopeNow& to) {

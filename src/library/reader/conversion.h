@@ -19,6 +19,10 @@ struct ScopeNow {
   // The host knows that the present era had begun by this time of the scope's.
   ClusterTime in_era_since = ClusterTime::max();
   bool in_clusters_era = false;  // the scope begins an era just when the cluster does
+  // Its time has made no step since this. A region or a site may step when it resumes, which it
+  // can't before a leased span's expiry.
+  ClusterTime unbroken_since = ClusterTime::min();
+  ClusterTime expiry = ClusterTime::max();
 };
 
 // Whether both scopes keep to the rate limits between now and the stamp's instant, at which the

@@ -486,12 +486,24 @@ int Reader::find_era(Scope kind, ScopeNow& out) {
     if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
     if (loaded.record.scope_key != scopes->key(kind) || loaded.record.slot.era.id == 0)
       return SPANCLOCK_ERR_NOT_SYNCED;
-    out.era = loaded.record.slot.era;
+    out.era = loaded.unlimited().slot.era;
+    if (const auto& terms = loaded.terms) {
+      out.unbroken_since = terms->unbroken_since;
+      if (terms->expiry != ClusterTime{}) out.expiry = terms->expiry;
+    } else if (kind != Scope::cluster) {
+      out.unbroken_since = ClusterTime::max();  // an agent of 0.6.0 hears of no resume
+    }
     out.in_clusters_era = scopes->one_era != 0;
     seen = loaded.record.slot.estimate.span.padded(kReadMargin);
   }
   if (kind == scope()) out.in_era_since = era_memory_.since(out.era.id, seen);
   return SPANCLOCK_OK;
+}
+
+uint64_t Reader::slots_written() const {
+  admit_bus_errors();
+  const Attachment* attachment = attachment_.load(std::memory_order_acquire);
+  return attachment != nullptr ? attachment->page.sum_of_generations() : 0;
 }
 
 int Reader::read_utc(UtcSpan& out) {

@@ -54,6 +54,8 @@ class Reader {
   // All of `out` but its span, for any of the host's scopes. Call it once attached. It is no
   // read, so it leaves the thread's signals alone: a program may block them after `open`.
   int find_era(Scope kind, ScopeNow& out);
+  // While this stays the same, so do all slots.
+  uint64_t slots_written() const;
   int read_monotonic(Span& out);
   int read_utc(UtcSpan& out);
   // How long, by the machine's timers, until a read should be past `time`. Zero if it is.

@@ -49,6 +49,7 @@ int error_without_span(Reader& reader, const Token& token, uint64_t cluster) {
 int convert_from_another_scope(Reader& reader, const Token& token, Span& out) {
   const std::array scopes{token.scope(), reader.scope()};
   for (;;) {
+    const uint64_t slots = reader.slots_written();
     PerScope<spanclock_reading> first;
     PerScope<spanclock_reading> second;
     for (PerScope<spanclock_reading>* all : {&first, &second}) {
@@ -66,7 +67,7 @@ int convert_from_another_scope(Reader& reader, const Token& token, Span& out) {
       unchanged &=
           same(first[scopes.at(n)].timescale, timescale) && now.at(n).era.id == timescale.era;
     }
-    if (!unchanged) continue;
+    if (!unchanged || reader.slots_written() != slots) continue;
     const auto& [from, to] = now;
     if (const int error = token.check_against(second[token.scope()], from.era.refuse);
         error != SPANCLOCK_OK)

@@ -52,11 +52,18 @@ std::optional<Span> DoubtBook::windows_after(ClusterTime time, Scope scope) cons
   return Span{all.from, all.to};
 }
 
-void DoubtBook::note_reads(const Slot& slot, LocalTime now) {
+void DoubtBook::note_reads(const Slot& slot, LocalTime now, const std::optional<HeldLease>& lease) {
   if (slot.era.id == 0) return;
   const Duration age = std::clamp(now - slot.estimate.as_of, 0ns, slot.era.readable_for());
   highest_read_ = std::max(highest_read_, highest_read(slot, age));
   era_ = slot.era.id;
+  if (!lease) return;
+  leased_until_ = highest_read_;
+  expiry_ = lease->expiry;
+}
+
+void DoubtBook::allow_for_resume(const Slot& slot) {
+  if (tested_until_ < leased_until_ && !is_live(slot.estimate.span, expiry_)) begin_gap();
 }
 
 void DoubtBook::enter(const Era& era) {

@@ -35,7 +35,9 @@ class DoubtBook {
 
   void add(const Span& window) { list_.add(window); }
   // Before a slot is replaced, at `now`.
-  void note_reads(const Slot& slot, LocalTime now);
+  void note_reads(const Slot& slot, LocalTime now, const std::optional<HeldLease>& lease = {});
+  // The new slot may be from after a resume. No sync can then test the leased reads from before.
+  void allow_for_resume(const Slot& slot);
   // After that, with the new slot's era. No sync can test the reads of another.
   void enter(const Era& era);
   // A break of the clocks has taken the span, or the host has left the scope.
@@ -56,6 +58,8 @@ class DoubtBook {
   std::optional<ClusterTime> tested_until_;
   ClusterTime highest_read_;  // that programs may have had, right or wrong
   uint64_t era_ = 0;          // of the last reads
+  ClusterTime leased_until_;  // the same, when they last read a leased span
+  ClusterTime expiry_;        // of that
   std::optional<Gap> gap_;    // until there is a span again
 };
 

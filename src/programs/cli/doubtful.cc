@@ -58,6 +58,8 @@ void print_record(const std::string& host, const HostState& state, const char* k
               {"from_ns", span.earliest.time_since_epoch().count()},
               {"to_ns", span.latest.time_since_epoch().count()}};
   if (margin) record["margin_ns"] = margin->count();
+  if (margin && state.unbroken_since)
+    record["unbroken_since_ns"] = state.unbroken_since->time_since_epoch().count();
   record["version"] = ledger::kListVersion;
   if (state.own_scopes) record["scope"] = name_of(state.scope);
   // On each record, so that no lost line takes it away.
@@ -67,6 +69,15 @@ void print_record(const std::string& host, const HostState& state, const char* k
     record["reboot_drift_ppm"] = reboot->drift_ppm;
   }
   print_json(record);
+}
+
+// A list that serves the narrower scopes too names the last resume of any.
+void share_resumes(HostStates& states) {
+  for (HostState& state : states) {
+    if (state.own_scopes) continue;
+    for (const HostState& other : states)
+      state.unbroken_since = std::max(state.unbroken_since, other.unbroken_since);
+  }
 }
 
 // One record for each margin. The times of an agent from before release 0.7.0 have none.
@@ -104,6 +115,7 @@ void run_doubtful(const DoubtfulOptions& options) {
   if (!last) tested = tl::unexpected(last.error());
   // A scope's list serves the narrower ones too, unless those have times of their own.
   HostStates states = last.value_or(first);
+  share_resumes(states);
   std::erase_if(states, [&](const HostState& state) {
     return state.own_scopes ? state.scope < chosen : state.scope != chosen;
   });

@@ -93,8 +93,12 @@ Explanation explain(const HostState& state) {
   } else if (outage) {
     why = explain_outage(state);
   }
-  if (state.span && state.era.id != 0)
+  if (const auto left = state.lease_left()) {
+    const Duration room = state.era.refuse - state.base_half_width().value_or(state.era.refuse);
+    why.refuses_in = std::max(*left, time_to_widen(room, state.era));
+  } else if (state.span && state.era.id != 0) {
     why.refuses_in = time_to_widen(state.era.refuse - state.span->half_width(), state.era);
+  }
   return why;
 }
 

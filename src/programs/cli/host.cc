@@ -119,6 +119,10 @@ Result<HostStates> inspect_scopes(const std::string& page) {
     state.span = span_or_refusal(page, argument_for(state), state.error);
     state.era = slot.era;
     state.doubtful = slot.doubtful;
+    if (const auto& terms = contents.terms[scope]) {
+      state.lease = terms->lease;
+      state.unbroken_since = terms->unbroken_since;
+    }
     state.doubts = contents.all_doubts(scope);
     // One list serves all scopes, unless they have times of their own.
     if (const auto& margins = contents.margins)
@@ -162,6 +166,17 @@ AgentState HostState::state() const {
 }
 
 bool HostState::syncing() const { return claims_sync(state()); }
+
+std::optional<Duration> HostState::lease_left() const {
+  if (!lease || !span || !serves_hosts(*span, lease->expiry)) return std::nullopt;
+  return lease->expiry - kLeaseNotice - span->latest;
+}
+
+std::optional<Duration> HostState::base_half_width() const {
+  if (!lease_left() || !lease || !lease->base || !now) return std::nullopt;
+  const Duration width = lease->base->at(*now, era.rates()).half_width() + kReadMargin;
+  return width <= era.refuse ? std::optional{width} : std::nullopt;
+}
 
 std::vector<std::string> HostState::warnings() const {
   std::vector<std::string> warnings;

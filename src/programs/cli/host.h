@@ -6,6 +6,7 @@
 
 #include "common/base/result.h"
 #include "common/time/doubt_list.h"
+#include "common/time/lease.h"
 #include "common/time/margin_list.h"
 #include "library/reader/c_types.h"
 #include "protocol/agent/report.h"
@@ -34,7 +35,10 @@ struct HostState {
   DoubtfulWindow doubtful;            // the latest
   std::optional<MarginList> margins;  // absent if the agent is from before release 0.7.0
   DoubtList doubts;
-  bool own_scopes = false;       // their times may be any way apart
+  bool own_scopes = false;  // their times may be any way apart
+  std::optional<HeldLease> lease;
+  // Of a region's or a site's time. Absent if the agent is from before release 0.7.0.
+  std::optional<ClusterTime> unbroken_since;
   std::optional<LocalTime> now;  // absent if the clocks have left the page's oscillator
   std::optional<Duration> age;   // of the published span
   std::optional<Duration> idle;  // since the agent last looked at its clocks; absent if not known
@@ -49,6 +53,10 @@ struct HostState {
   // The agent's state is of the cluster's scope. It may get no time in a narrower one all the same.
   AgentState state() const;
   bool syncing() const;
+  // Until reads go back to the base span, if no sync comes. Absent unless they are leased.
+  std::optional<Duration> lease_left() const;
+  // Of a read by the base span, while they are. Absent if it would be refused.
+  std::optional<Duration> base_half_width() const;
   // They add up to the half-width. Empty if the read was refused.
   NamedParts parts() const;
   std::vector<std::string> warnings() const;

@@ -80,7 +80,13 @@ void add_scopes(Exposition& out, std::span<const HostState> scopes) {
   for (const HostState& state : scopes) {
     if (state.span) out.sample(labels(state), in_seconds(state.span->half_width()));
   }
-  out.begin_gauge("scope_expected_half_width_seconds", "What that should stay under.");
+  out.begin_gauge("scope_leased", "1 while that scope steers apart from the cluster, by leases.");
+  for (const HostState& state : scopes) out.sample(labels(state), state.lease_left() ? 1 : 0);
+  out.begin_gauge("scope_base_half_width_seconds", "What reads widen to, if that lease lapses.");
+  for (const HostState& state : scopes) {
+    if (const auto base = state.base_half_width()) out.sample(labels(state), in_seconds(*base));
+  }
+  out.begin_gauge("scope_expected_half_width_seconds", "What a read's should stay under.");
   for (const HostState& state : scopes)
     out.sample(labels(state), in_seconds(state.report.expected_in(state.scope)));
   out.begin_gauge("scope_half_width_part_seconds", "The parts that add up to that half-width.");

@@ -45,6 +45,20 @@ Json scope_json(const HostState& state) {
           {"half_width_ns", half_width_json(state)}};
 }
 
+Json lease_json(const HostState& state) {
+  if (!state.lease_left()) return {};
+  return {{"left_ns", ns_or_null(state.lease_left())},
+          {"base_half_width_ns", ns_or_null(state.base_half_width())}};
+}
+
+std::string lease_text(const HostState& state, Duration left) {
+  const auto base = state.base_half_width();
+  return fmt::format(
+      "this {} steers by itself, apart from the cluster; with no sync for {}, reads {}",
+      name_of(state.scope), duration_text(left),
+      base ? "widen to the base span, which is now " + duration_text(*base) : "are refused");
+}
+
 Json utc_json(const HostState& state) {
   if (!state.utc_offset) return {};
   Json json = offset_json(state.utc_offset);
@@ -71,6 +85,7 @@ Json why_json(const HostState& state, const HostStates& all) {
           {"refuses_in_ns", ns_or_null(why.refuses_in)},
           {"warnings", state.warnings()},
           {"scopes", mapped(all, scope_json)},
+          {"lease", lease_json(state)},
           {"utc", utc_json(state)},
           {"oscillator", oscillator_json(state.report.oscillator)},
           {"knows_wall_rate", state.report.knows_wall_rate},
@@ -100,6 +115,7 @@ std::string summary_text(const HostState& state) {
     rows.push_back({"last sync", fmt::format("{} ago; it asks every {}", duration_text(*state.age),
                                              duration_text(state.report.poll))});
   }
+  if (const auto left = state.lease_left()) rows.push_back({"lease", lease_text(state, *left)});
   if (state.utc_offset) {
     rows.push_back(
         {"UTC", fmt::format("cluster time {}; {}", offset_text(*state.utc_offset),
@@ -143,6 +159,7 @@ std::string scopes_text(const HostStates& states) {
   for (const HostState& state : states) {
     rows.push_back({state.scope_name, name_of(state.scope),
                     state.span ? duration_text(state.span->half_width()) : "REFUSED"});
+    if (state.lease_left()) rows.back().back() += ", leased";
   }
   return '\n' + table_text(rows);
 }

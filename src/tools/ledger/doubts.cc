@@ -54,13 +54,15 @@ void Doubts::add_window(std::string_view host, std::optional<Scope> scope, Edges
 }
 
 void Doubts::add_clear(std::string_view host, std::optional<Scope> scope, Edges time,
-                       int64_t margin_ns) {
+                       int64_t margin_ns, int64_t unbroken_since) {
   Host& known = hosts_[std::string(host)];
   if (scope) known.widest = std::min(known.widest.value_or(*scope), *scope);
   known.has_clear_time = true;
   List& list = scope ? known.own[*scope] : known.shared;
   join(list.clear, time);
   list.raise_margin(time, margin_ns);
+  int64_t& since = list.unbroken.emplace(time.latest, unbroken_since).first->second;
+  since = std::min(since, unbroken_since);
 }
 
 void Doubts::add_reboot(std::string_view host, std::optional<Scope> scope, const Reboot& reboot) {
@@ -224,6 +226,19 @@ std::optional<Stamp> Doubts::allow_for_lost_list(std::string_view host, Stamp& s
   if (found == hosts_.end() || stamp.trust == Trust::unlisted) return std::nullopt;
   if (found->second.first_in_gap) unlist(stamp, Trust::beside_gap);
   return found->second.first_in_gap;
+}
+
+int64_t Doubts::unbroken_since(std::string_view host, Scope scope, Edges span) const {
+  int64_t since = INT64_MAX;
+  const auto found = hosts_.find(host);
+  if (found == hosts_.end()) return since;
+  const auto consult = [&](const List& list, Edges reach) {
+    const auto next = list.unbroken.lower_bound(reach.latest);
+    if (next != list.unbroken.end()) since = std::min(since, next->second);
+  };
+  consult(found->second.own[scope], span);
+  consult(found->second.shared, padded(span, furthest_apart(scope)));
+  return since;
 }
 
 std::optional<std::string> Doubts::unmatched_host() const {

@@ -21,7 +21,7 @@
 
 namespace sc::ledger {
 
-// Of the records of a host's list. Version 2 added the margins.
+// Of the records of a host's list. Version 2 added the margins and the last resume.
 inline constexpr int64_t kListVersion = 2;
 
 class Doubts {
@@ -41,7 +41,7 @@ class Doubts {
   // In the time of that scope. With none, the scopes keep within a span of each other.
   void add_window(std::string_view host, std::optional<Scope> scope, Edges window);
   void add_clear(std::string_view host, std::optional<Scope> scope, Edges time,
-                 int64_t margin_ns = 0);
+                 int64_t margin_ns = 0, int64_t unbroken_since = INT64_MAX);
   void add_reboot(std::string_view host, std::optional<Scope> scope, const Reboot& reboot);
   // After the last of those. Until then, no stamp is in doubt.
   void close();
@@ -57,6 +57,10 @@ class Doubts {
   // and a wrong stamp of that time could lie anywhere. So none of that host's counts as listed.
   // Returns that event, if this stamp was listed until now.
   std::optional<Stamp> allow_for_lost_list(std::string_view host, Stamp& stamp) const;
+
+  // By the lists of the host that stamped it: from when that scope's time made no step, up to a
+  // listed span. INT64_MAX if they don't say.
+  int64_t unbroken_since(std::string_view host, Scope scope, Edges span) const;
 
   // A host that has windows alone, and that `widen` was never asked about.
   std::optional<std::string> unmatched_host() const;
@@ -77,6 +81,7 @@ class Doubts {
     Ranges listed;  // the clear times, and the windows that adjoin them
     std::vector<Reboot> reboots;
     std::map<int64_t, int64_t> margins{{INT64_MIN, 0}};  // each by the time from which it holds
+    std::map<int64_t, int64_t> unbroken;  // by the end of each clear time: since when, up to that
 
     void raise_margin(Edges time, int64_t margin_ns);
     int64_t margin_of(Edges span) const;  // the largest that it touches

@@ -257,6 +257,7 @@ Result<const Event*> EventBuilder::finish() {
   event_.reboot.reset();
   if (has(kRebootFrom) || has(kRebootTo) || has(kRebootDrift)) TRY(take_reboot());
   event_.margin_ns = has(kMargin) ? integers_[kMargin] : 0;
+  event_.unbroken_since_ns = has(kUnbrokenSince) ? integers_[kUnbrokenSince] : INT64_MAX;
   event_.version = has(kListFormat) ? integers_[kListFormat] : 1;
   event_.id = has(kId) ? texts_[kId] : "";
   event_.host = has(kHost) ? texts_[kHost] : "";

@@ -34,6 +34,7 @@ enum Field : uint8_t {
   kRebootTo,
   kRebootDrift,
   kMargin,
+  kUnbrokenSince,
   kListFormat,
   kOther
 };
@@ -108,8 +109,9 @@ struct Event {
   bool is_zero = false;   // its only span is, or its commit stamp
   bool is_dated = false;  // its time may be a real cluster's
   std::vector<std::string_view> after;
-  std::optional<Doubts::Reboot> reboot;  // these three are of a host's list
+  std::optional<Doubts::Reboot> reboot;  // these four are of a host's list
   int64_t margin_ns = 0;
+  int64_t unbroken_since_ns = INT64_MAX;
   int64_t version = 1;
 };
 

@@ -202,6 +202,7 @@ Result<Joined> join_reports(const std::vector<std::string>& paths) {
         all.resolution_ns = std::max(all.resolution_ns, resolution);
       }
     for (const Outline::Group& group : part.outline.groups) {
+      all.has_narrower_scopes |= group.timescales[Scope::region] || group.timescales[Scope::site];
       const auto known = std::ranges::find(earlier, group.timescales, &Outline::Group::timescales);
       if (known == earlier.end())
         earlier.push_back(group);

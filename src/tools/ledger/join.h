@@ -21,6 +21,7 @@ struct Joined {
   uint64_t events = 0;
   uint64_t unlisted = 0;
   uint64_t resolution_ns = 0;
+  bool has_narrower_scopes = false;  // as in Findings
   std::vector<Seam> seams;
 };
 

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "common/time/lease.h"
 #include "tools/ledger/merge.h"
 #include "tools/ledger/report.h"
 #include "tools/ledger/sorter.h"
@@ -16,16 +17,40 @@
 namespace sc::ledger {
 namespace {
 
+uint64_t distance(Edges a, Edges b) {
+  const int64_t start = std::max(a.earliest, b.earliest);
+  const int64_t end = std::min(a.latest, b.latest);
+  return static_cast<uint64_t>(std::max(start, end)) - static_cast<uint64_t>(std::min(start, end));
+}
+
+// A region's or a site's time may step when it resumes, so a long gap in it is a duration only if
+// the later event's host knows of no resume since the earlier.
+void allow_for_a_resume(Claim& claim, const Stamp& first, const Stamp& second, const Input& input) {
+  constexpr auto kShortGap = static_cast<uint64_t>(kAcrossAResume.count());
+  if (claim.scope == Scope::cluster || claim.verdict == Verdict::unproved ||
+      claim.distance_ns <= kShortGap)
+    return;
+  const bool proved = claim.verdict == Verdict::proved;
+  const Mention& earlier = proved ? claim.first.value() : claim.second;
+  const Mention& later = proved ? claim.second : claim.first.value();
+  if (input.schema().doubts.unbroken_since(later.host, claim.scope.value(),
+                                           {later.earliest, later.latest}) <= earlier.earliest)
+    return;
+  claim.may_cross_a_resume = true;
+  claim.distance_ns = kShortGap;
+  if (first.origin.cluster() == 0 || first.origin.cluster() != second.origin.cluster() ||
+      judge(first, second, Scope::cluster) != claim.verdict)
+    return;
+  claim.distance_ns = std::max(kShortGap, distance(first.spans.cluster(), second.spans.cluster()));
+}
+
 Claim claim_of(const Scorecard::Pair& pair, const Input& input) {
   const auto& [ruling, first, second] = pair;
   if (!first) return {.second = input.mention(second)};
   const auto [verdict, scope] = ruling;
   Claim claim{verdict, 0, input.mention(*first, scope), input.mention(second, scope), scope};
   if (!scope) return claim;
-  const int64_t start = std::max(claim.first->earliest, claim.second.earliest);
-  const int64_t end = std::min(claim.first->latest, claim.second.latest);
-  claim.distance_ns =
-      static_cast<uint64_t>(std::max(start, end)) - static_cast<uint64_t>(std::min(start, end));
+  claim.distance_ns = distance(first->spans[*scope], second.spans[*scope]);
   return claim;
 }
 
@@ -300,6 +325,7 @@ Result<Doubts> read_doubts(const Options& options) {
   names[kRebootTo] = "reboot_to_ns";
   names[kRebootDrift] = "reboot_drift_ppm";
   names[kMargin] = "margin_ns";
+  names[kUnbrokenSince] = "unbroken_since_ns";
   names[kListFormat] = "version";
   Input input(options.doubtful_paths, names);
   const auto read = input.scan(1, [&](unsigned /*worker*/, const Event& record) -> Result<> {
@@ -312,7 +338,8 @@ Result<Doubts> read_doubts(const Options& options) {
     const std::optional<Scope> scope = TRY(scope_of_list(record.after));
     if (record.reboot) doubts.add_reboot(record.host, scope, *record.reboot);
     if (kind == "clear")
-      doubts.add_clear(record.host, scope, record.stamp.spans.cluster(), record.margin_ns);
+      doubts.add_clear(record.host, scope, record.stamp.spans.cluster(), record.margin_ns,
+                       record.unbroken_since_ns);
     else if (kind == "doubtful" || kind.empty())
       doubts.add_window(record.host, scope, record.stamp.spans.cluster());
     else
@@ -363,6 +390,7 @@ Result<Claim> answer(const Question& question, const Sought& first, const Sought
   claim.second.host = second.host;
   claim.first->id = question.first;  // which a pipe may no longer have
   claim.second.id = question.second;
+  allow_for_a_resume(claim, a, b, input);
   if (first.commit_stamp) {
     claim.serial = judge_serial(*first.commit_stamp, *second.commit_stamp);
     claim.first->commit_stamp = first.commit_stamp->time;
@@ -403,7 +431,11 @@ Result<Findings> check_order(const Options& options) {
     findings.first_unlisted = input.mention(*stamp);
     findings.resolution_ns = kNoResolution;
   }
-  for (const auto& pair : score.examples()) findings.examples.push_back(claim_of(pair, input));
+  findings.has_narrower_scopes = input.schema().timescales.any_narrower();
+  for (const auto& pair : score.examples()) {
+    Claim& claim = findings.examples.emplace_back(claim_of(pair, input));
+    if (pair.first && !serial) allow_for_a_resume(claim, *pair.first, pair.second, input);
+  }
   if (findings.neighbours.pairs > 0) return findings;
   if (events == 0) return fail("the ledger has no events");
   if (by == By::after) return fail("nothing to check: no event has {}", options.names[kAfter]);

@@ -47,6 +47,8 @@ struct Claim {
   // For a pair with commit stamps, the verdict on their serial order. `verdict` is on the real one.
   std::optional<Verdict> serial;
   std::vector<Mention> in_gaps;  // for a pair, the events that show a lost list of its hosts
+  bool may_cross_a_resume =
+      false;  // so `distance_ns` is only as much of the gap as holds even then
 
   bool any_is(Trust trust) const {
     return second.trust == trust || (first && first->trust == trust);
@@ -87,8 +89,9 @@ struct Findings {
   Neighbours neighbours;
   // Every two events that were further apart than this came in the claimed order.
   uint64_t resolution_ns = kNoResolution;
-  std::optional<Outline> outline;  // if the ledger claims one sequence
-  std::vector<Claim> examples;     // the first claims of each verdict, from the worst to `unproved`
+  bool has_narrower_scopes = false;  // whose time may step when they resume
+  std::optional<Outline> outline;    // if the ledger claims one sequence
+  std::vector<Claim> examples;  // the first claims of each verdict, from the worst to `unproved`
 
   Verdict verdict() const {
     if (contradicted > 0) return Verdict::contradicted;

@@ -4,6 +4,9 @@
 
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <utility>
+
+#include "common/time/lease.h"
 
 namespace sc::ledger {
 namespace {
@@ -87,6 +90,7 @@ Json json_of(const Claim& claim, const char* key, const Words& words) {
     json[claim.verdict == Verdict::unproved ? "overlap_ns" : "gap_ns"] = claim.distance_ns;
     json["scope"] = word(kScopeWords, *claim.scope);
   }
+  if (claim.may_cross_a_resume) json["may_cross_a_resume"] = true;
   if (claim.serial) json["serial_order"] = word(kSerialOrders, *claim.serial);
   json["first"] = claim.first ? json_of(*claim.first) : Json();
   json["second"] = json_of(claim.second);
@@ -131,10 +135,18 @@ std::string_view judged_pairs(bool serial, By by = By::seq, size_t files = 1) {
   return serial ? "Stamps" : "Events";
 }
 
-std::string resolution_line(uint64_t ns, std::string_view pairs) {
+// Of Findings or Joined. Spans from the two sides of a resume could give no lower resolution.
+bool excepts_resumes(const auto& found) {
+  return found.has_narrower_scopes && !found.serial && found.resolution_ns != kNoResolution &&
+         std::cmp_greater_equal(found.resolution_ns, kAcrossAResume.count());
+}
+
+std::string resolution_line(const auto& found, std::string_view pairs) {
+  const uint64_t ns = found.resolution_ns;
   if (ns == kNoResolution) return "Resolution: none, since some events can't be compared.\n";
-  return fmt::format("Resolution: {}. {} further apart than that are in the claimed order.\n",
-                     milliseconds(ns), pairs);
+  return fmt::format(
+      "Resolution: {}. {} further apart than that are in the claimed order{}.\n", milliseconds(ns),
+      pairs, excepts_resumes(found) ? ", unless a site or region resumed between them" : "");
 }
 
 Json json_of_resolution(uint64_t ns) { return ns == kNoResolution ? Json() : Json(ns); }
@@ -162,7 +174,7 @@ std::string to_text(const Joined& joined) {
   if (joined.unlisted > 0)
     text += fmt::format("Unlisted: {} of them prove nothing, since {}.\n", joined.unlisted,
                         kUnlistedReason);
-  return text + resolution_line(joined.resolution_ns, judged_pairs(joined.serial)) +
+  return text + resolution_line(joined, judged_pairs(joined.serial)) +
          conclusion(joined.verdict, joined.serial);
 }
 
@@ -176,6 +188,7 @@ std::string to_json(const Joined& joined) {
                  {"reports", joined.reports},
                  {"unlisted", joined.unlisted},
                  {"resolution_ns", json_of_resolution(joined.resolution_ns)},
+                 {"resolution_excepts_resumes", excepts_resumes(joined)},
                  {"seams", seams}});
 }
 
@@ -191,8 +204,7 @@ std::string to_text(const Findings& findings) {
     text += fmt::format("Unlisted: {} of them prove nothing, since {}. The first is\n{}{}",
                         findings.unlisted, kUnlistedReason, line_of(*findings.first_unlisted),
                         kUnlistedRemedy);
-  text += resolution_line(findings.resolution_ns,
-                          judged_pairs(findings.serial, findings.by, findings.files));
+  text += resolution_line(findings, judged_pairs(findings.serial, findings.by, findings.files));
   text += line_of(findings.neighbours);
   text +=
       fmt::format("Claims: {} proved, {} unproved, {} contradicted{}.\n", findings.proved,
@@ -218,6 +230,7 @@ std::string to_json(const Findings& findings) {
             {"unlisted", findings.unlisted},
             {"neighbours", json_of(findings.neighbours)},
             {"resolution_ns", json_of_resolution(findings.resolution_ns)},
+            {"resolution_excepts_resumes", excepts_resumes(findings)},
             {"examples", examples}};
   if (findings.outline) json["outline"] = json_of_outline(*findings.outline);
   return dumped(json);
@@ -235,6 +248,9 @@ std::string to_text(const Claim& pair) {
   if (unlisted) reason = kUnlistedReason;
   if (pair.verdict == Verdict::unrelated) reason = "they share no timescale";
   std::string text = fmt::format("{}: {}\n", order, reason);
+  if (pair.may_cross_a_resume)
+    text +=
+        "The spans are further apart, but no list shows that their scope made no step between.\n";
   if (pair.serial)
     text += fmt::format("In the serial order, {}. That alone is no evidence of which came first.\n",
                         word(kSerialReasons, *pair.serial));

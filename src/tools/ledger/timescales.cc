@@ -52,6 +52,13 @@ std::string Timescales::name(uint16_t number) const {
   return names_[number - 1];
 }
 
+bool Timescales::any_narrower() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(origins_, [](const Origin& origin) {
+    return origin[Scope::region] != 0 || origin[Scope::site] != 0;
+  });
+}
+
 Result<Origin> OriginCache::origin(const OriginNames& names) {
   key_.clear();
   for (const auto& name : names.all) {

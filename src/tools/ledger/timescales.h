@@ -28,6 +28,7 @@ class Timescales {
  public:
   Result<Origin> origin(const OriginNames& names);
   std::string name(uint16_t number) const;
+  bool any_narrower() const;  // than the cluster's
 
  private:
   mutable std::mutex mutex_;

@@ -131,7 +131,7 @@ Result<> Archive::read(const Path& file, Day day, const std::string& server) {
     Series& series = timescales_[timescale][server];
     if (series.offsets.empty())
       series.real_per_cluster = Rates(era.oscillator_ppm, era.slew_ppm).real_per_cluster;
-    series.offsets.push_back(record->offset);
+    series.offsets.push_back({record->offset, record->unbroken_since});
   }
   if (lines.bad()) return fail("can't read {}: {}", file.native(), last_error());
   damaged_[file] = parser.damaged();
@@ -160,15 +160,16 @@ Result<> Archive::load(Day first, Day last) {
 
 // A narrower scope's entries come from one server's own readings, so two logs that share one are
 // of the same server, whatever their names. The longest stands for them all.
-bool Archive::is_a_copy(const std::string& server, std::span<const UtcOffset> entries,
+bool Archive::is_a_copy(const std::string& server, std::span<const Logged> entries,
                         const Timescales::value_type& logs) {
   if (logs.first.scope == Scope::cluster) return false;
   const size_t length = logs.second.at(server).offsets.size();
   return std::ranges::any_of(logs.second, [&](const auto& log) {
     const Series& other = log.second;
     const auto shared = [&](const UtcOffset& entry) {
-      return std::ranges::count(
-                 std::ranges::equal_range(other.offsets, entry.at, {}, &UtcOffset::at), entry) > 0;
+      return std::ranges::any_of(
+          std::ranges::equal_range(other.offsets, entry.at, {}, &UtcOffset::at),
+          [&](const UtcOffset& its) { return its == entry; });
     };
     return std::forward_as_tuple(other.offsets.size(), log.first) > std::tie(length, server) &&
            std::ranges::any_of(entries, shared);
@@ -202,8 +203,10 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
     evidence.real_per_cluster = series.real_per_cluster;
     std::array<UtcOffset, 2> around;
     size_t count = 0;
-    for (const UtcOffset& entry : entries_around(series)) {
+    for (const Logged& entry : entries_around(series)) {
       if (abs(entry.at - time) > reach || !entry.known() || entry.at < withdrawn) continue;
+      // An entry is by a base span, which holds the time after a later resume too.
+      if (stamp < entry.unbroken_since) continue;
       around.at(count) = offset_of_stamp(entry, stamp, series.real_per_cluster);
       around.at(count++).leap = false;  // it has been allowed for
     }

@@ -69,10 +69,13 @@ class Archive {
   std::set<std::string> servers() const;
 
  private:
+  struct Logged : UtcOffset {
+    ClusterTime unbroken_since;
+  };
   // One server's entries in one timescale, in order of time.
   struct Series {
     RateRange real_per_cluster;
-    std::vector<UtcOffset> offsets;
+    std::vector<Logged> offsets;
   };
   using Timescales = std::map<Timescale, std::map<std::string, Series>>;
 
@@ -86,7 +89,7 @@ class Archive {
   Result<bool> add(const Path& file, std::set<Path>& seen);
   Result<> read(const Path& file, Day day, const std::string& server);
   Result<> load(Day first, Day last);
-  static bool is_a_copy(const std::string& server, std::span<const UtcOffset> entries,
+  static bool is_a_copy(const std::string& server, std::span<const Logged> entries,
                         const Timescales::value_type& logs);
   static std::optional<Candidate> weigh(const Timescales::value_type& logs, ClusterTime stamp);
 

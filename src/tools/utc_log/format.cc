@@ -120,6 +120,7 @@ std::optional<Entry> entry_of(const Service& service, uint64_t cluster, const In
     const ScopeTime& time = service.times[scope];
     if (scope != Scope::cluster) entry.header.scopes[scope] = time.id;
     if (!time.estimate) continue;
+    entry.unbroken_since[scope] = time.unbroken_since;
     const Era own = service.era_of(scope);
     if (own != era) entry.header.own_eras[scope] = {own.id, own.oscillator_ppm, own.slew_ppm};
     const Rates own_rates = own.rates();
@@ -142,10 +143,12 @@ std::string offset_lines(const Entry& entry) {
   for (const Scope scope : kScopes) {
     const auto& offset = entry.offsets[scope];
     if (!offset) continue;
-    lines +=
-        sealed(header, fmt::format("{} {} {} {} {:d}", kScopeLetters[static_cast<size_t>(scope)],
+    std::string line = fmt::format("{} {} {} {} {:d}", kScopeLetters[static_cast<size_t>(scope)],
                                    offset->at.time_since_epoch().count(), offset->least.count(),
-                                   offset->most.count(), offset->leap));
+                                   offset->most.count(), offset->leap);
+    if (const ClusterTime since = entry.unbroken_since[scope]; since != ClusterTime{})
+      line += fmt::format(" {}", since.time_since_epoch().count());
+    lines += sealed(header, line);
   }
   return lines;
 }
@@ -228,7 +231,7 @@ Result<std::optional<Parser::Record>> Parser::parse(std::string_view line) {
                            Duration{numbers.next<int64_t>()}, Duration{numbers.next<int64_t>()},
                            numbers.next<int>() != 0};
     if (scope < kScopes.size() && numbers.ok() && offset.reasonable())
-      return Record{kScopes.at(scope), offset};
+      return Record{kScopes.at(scope), offset, ClusterTime{Duration{numbers.next<int64_t>()}}};
   }
   ++damaged_;
   torn_ = true;

@@ -43,6 +43,7 @@ struct Header {
 struct Entry {
   Header header;
   PerScope<std::optional<UtcOffset>> offsets;
+  PerScope<ClusterTime> unbroken_since;  // as in ScopeTime
 };
 
 // Nothing unless the server has a span and an offset. References vote on the cluster's time alone,
@@ -73,6 +74,7 @@ class Parser {
   struct Record {
     Scope scope = Scope::cluster;
     UtcOffset offset;
+    ClusterTime unbroken_since;  // it says nothing of earlier stamps
   };
 
   // Nothing for a header, a blank line or a damaged one. It fails only for a later version, or for
