@@ -12,7 +12,6 @@ class Publisher {
   Publisher(const std::string& page, Duration half_width, const ClockOptions& options = {})
       : host_(page, options) {
     host_.move_to("region", "site");
-    host_.scopes.one_era = true;
     host_.sync(half_width);
     host_.page().publish_utc(host_.scopes.cluster, kEra, {true_time()});
     thread_ = std::jthread([this, half_width](const std::stop_token& stop) {

@@ -107,9 +107,9 @@ TEST_F(Leases, NoLeasedEdgeEntersTheBaseSpan) {
 
 TEST_F(Leases, BestEdgesEndWithTheLease) {
   start_in_a_cut();
+  servers[1].base_excess = 0ns;  // a liar would bear them out
   for (FakeServer& server : home()) server.last_mark = truth(Scope::site);
-  run(kLease - kLeaseNotice + 10ms);
-  widest(3s, kExcess);
+  widest(kLease + 3s, kExcess);
   EXPECT_FALSE(held(hosts[0]).lease);
 }
 

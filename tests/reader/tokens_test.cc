@@ -180,7 +180,6 @@ class TokensOnAPage : public PageTest {
   TokensOnAPage() {
     host.move_to("jersey", "secaucus");
     host.leads = {{0h, 1h, 2h}};
-    host.scopes.one_era = true;
     host.sync(1ms);
   }
 
@@ -202,19 +201,15 @@ TEST_F(TokensOnAPage, EachScopesStampIsConvertedIntoEveryOtherByAFreshHandle) {
   }
 }
 
-TEST_F(TokensOnAPage, AScopeWithErasOfItsOwnConvertsOnlyBackToWhereTheHandleSawItsEra) {
-  host.scopes.one_era = false;
-  host.sync();
+TEST_F(TokensOnAPage, NoStampIsConvertedBetweenScopesInDifferentEras) {
   const spanclk::Clock cluster(page);
-  const spanclk::Clock early(page, "site");
-  // A pause of this thread within the call widens the bounds, so it may take a later stamp.
-  std::string token;
-  ASSERT_TRUE(eventually(
-      [&] { return error_converting(early, token = cluster.next_token().text) == SPANCLOCK_OK; }));
-  cluster.wait_past(cluster.convert(token).latest);
-  host.sync();
-  EXPECT_EQ(error_converting(spanclk::Clock(page, "site"), token), SPANCLOCK_ERR_NO_CONVERSION);
-  EXPECT_TRUE(eventually([&] { return error_converting(early, token) == SPANCLOCK_OK; }));
+  const spanclk::Clock site(page, "site");
+  const Slot slot = host.sync(1ms);
+  Slot later = slot;
+  ++later.era.id;
+  host.publish(PerScope<Slot>{{later, slot, slot}});
+  EXPECT_EQ(error_converting(site, cluster.next_token().text), SPANCLOCK_ERR_NO_CONVERSION);
+  EXPECT_EQ(error_converting(cluster, site.next_token().text), SPANCLOCK_ERR_NO_CONVERSION);
 }
 
 TEST_F(TokensOnAPage, NoStampIsConvertedAcrossAResumeOfEitherScope) {
@@ -234,7 +229,7 @@ TEST_F(TokensOnAPage, NoStampIsConvertedAcrossAResumeOfEitherScope) {
 
 TEST(Conversion, ALeasedSpanReachesNoFurtherThanItsExpiry) {
   const ClusterTime now{kEpoch};
-  const ScopeNow base{.span = {now, now}, .era = kEra, .in_clusters_era = true};
+  const ScopeNow base{.span = {now, now}, .era = kEra};
   ScopeNow leased = base;
   leased.expiry = now + 1s;
   const auto converts = [&](Duration ahead, const ScopeNow& from, const ScopeNow& to) {

@@ -103,6 +103,28 @@ TEST_F(Ballots, ATrailIsAsNarrowAsTwoServersAllowAllAlong) {
   EXPECT_NEAR(agreed.last.half_width() / 1.0us, 25, 0.5);
 }
 
+TEST_F(Ballots, ALeasedVoteCountsOnlyAsItsBaseFormOnceItHasLapsed) {
+  HostReply directory = listing(kHome);
+  directory.directory->site_scope = true;
+  ballot.receive(directory, now, /*inquired=*/true, {}, [] { return std::vector<ServerId>{}; });
+  const auto vote_leased = [&](ServerId nth) {
+    HostReply reply = ask(voter_of(kHome, nth));
+    const Answer base{truth() + 30ms, truth() - 30ms};
+    reply.times[Scope::site] = {.id = kHome,
+                                .answer = reply.times.cluster().answer,
+                                .lease = AnswerLease{truth() + 1s, base}};
+    deliver(reply);
+  };
+  const auto result = [&] { return ballot.result(kHome).value().news()[Scope::site]; };
+  vote_leased(1);
+  vote_leased(2);
+  EXPECT_LT(result().time.value().span.half_width(), 1ms);
+  EXPECT_GT(result().base().value().span.half_width(), 30ms);
+  now += 1s;
+  vote_leased(3);
+  EXPECT_GT(result().time.value().span.half_width(), 30ms);
+}
+
 TEST_F(Ballots, OneIsEnoughInAnUnmaskedSiteUntilALaterRoster) {
   unmasked = true;
   list(kHome);

@@ -30,8 +30,6 @@ int spanclock_open_scope(const char* page, const char* scope, spanclock** out) t
                         is_directory(std::filesystem::path(clock->path()).parent_path(), ignored);
   if (error != SPANCLOCK_OK && !may_come) return error;
   if (clock->find_scope() == SPANCLOCK_ERR_NO_SCOPE) return SPANCLOCK_ERR_NO_SCOPE;
-  // So that stamps from now on can be converted.
-  if (sc::ScopeNow unused; error == SPANCLOCK_OK) clock->find_era(clock->scope(), unused);
   *out = clock.release();
   return SPANCLOCK_OK;
 } catch (const std::exception&) {

@@ -18,18 +18,15 @@ bool stays_readable_until(const ScopeNow& scope, ClusterTime time) {
 }  // namespace
 
 bool rates_hold(const Token& stamp, const ScopeNow& from, const ScopeNow& to, const Span& bounds) {
-  // Back to a stamp in the past: neither scope has begun an era since. Scopes with eras of their
-  // own may give two of those one number.
-  const bool from_steady = stamp.timescale.era == from.era.id;
-  const bool one_era = from.in_clusters_era && to.in_clusters_era && from.era.id == to.era.id;
-  const bool to_steady = one_era || to.in_era_since <= bounds.earliest;
-  // Nor has either resumed.
+  // Back to a stamp in the past: no era has begun since.
+  const bool one_era = stamp.timescale.era == from.era.id && from.clusters_era == to.clusters_era;
+  // Nor has either scope resumed.
   const bool unbroken = from.unbroken_since <= stamp.time && to.unbroken_since <= bounds.earliest;
   // On to a stamp in the future: neither can begin one before it. A base span holds the time after
   // a resume too, but a leased one doesn't.
   const bool leased_until_then = stamp.time <= from.expiry && bounds.latest <= to.expiry;
-  return from_steady && to_steady && unbroken && leased_until_then &&
-         stays_readable_until(from, stamp.time) && stays_readable_until(to, bounds.latest);
+  return one_era && unbroken && leased_until_then && stays_readable_until(from, stamp.time) &&
+         stays_readable_until(to, bounds.latest);
 }
 
 std::optional<Span> convert(const Token& stamp, const ScopeNow& from, const ScopeNow& to) {

@@ -16,9 +16,7 @@ namespace sc {
 struct ScopeNow {
   Span span;
   Era era;
-  // The host knows that the present era had begun by this time of the scope's.
-  ClusterTime in_era_since = ClusterTime::max();
-  bool in_clusters_era = false;  // the scope begins an era just when the cluster does
+  uint64_t clusters_era = 0;  // that the scope is in. Only a fake's `era` has another number
   // Its time has made no step since this. A region or a site may step when it resumes, which it
   // can't before a leased span's expiry.
   ClusterTime unbroken_since = ClusterTime::min();

@@ -86,10 +86,7 @@ int FakeClock::widen(Duration half_width) {
 }
 
 void FakeClock::begin_era() {
-  for (const Scope scope : kScopes) {
-    if (scope_ == Scope::cluster || scope_ == scope)
-      host_->scopes[scope].era_began = host_->time.load();
-  }
+  host_->scopes[scope_].era_began = host_->time.load();
   ++(scope_ == Scope::cluster ? host_->era : host_->scopes[scope_].own_eras);
 }
 
@@ -125,11 +122,11 @@ int FakeClock::read(Scope scope, Duration limit, spanclock_reading& out) const {
   }
 }
 
-void FakeClock::find_era(Scope scope, ScopeNow& out, Span& first) const {
+void FakeClock::find_era(Scope scope, ScopeNow& out) const {
   const Host::OneScope& one = host_->scopes[scope];
   out.era = Settings{}.era(host_->era_of(scope));
-  out.in_clusters_era = one.own_eras == 0;
-  first.earliest = first.latest = one.era_began.load() + one.offset;
+  out.clusters_era = host_->era;
+  if (one.own_eras != 0) out.unbroken_since = one.era_began.load() + one.offset;
 }
 
 }  // namespace sc

@@ -44,8 +44,8 @@ class FakeClock {
 
   int read(Duration limit, spanclock_reading& out) const { return read(scope_, limit, out); }
   int read(Scope scope, Duration limit, spanclock_reading& out) const;
-  // As Reader::find_era. `first` is a span from when the era began.
-  void find_era(Scope scope, ScopeNow& out, Span& first) const;
+  // As Reader::find_era. An era of one scope alone counts as its resume.
+  void find_era(Scope scope, ScopeNow& out) const;
 
   // The time of its last id. Threads don't keep that, or one test's ids would raise those of the
   // next test, and of real clocks.

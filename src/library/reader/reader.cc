@@ -473,30 +473,27 @@ std::optional<int> Reader::read_others(PerScope<spanclock_reading>& out) {
 }
 
 int Reader::find_era(Scope kind, ScopeNow& out) {
-  Span seen;
   if (fake_) {
-    fake_->find_era(kind, out, seen);
-  } else {
-    const PageView& page = attachment_.load(std::memory_order_acquire)->page;
-    const PageView::Loaded loaded = page.load(kind);
-    // After the slot, since the agent writes it before one.
-    const auto scopes = page.scopes();
-    if (!scopes) return error_of(scopes.error());
-    if (loaded.generation != 0 && !loaded.intact) return SPANCLOCK_ERR_BAD_PAGE;
-    if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
-    if (loaded.record.scope_key != scopes->key(kind) || loaded.record.slot.era.id == 0)
-      return SPANCLOCK_ERR_NOT_SYNCED;
-    out.era = loaded.unlimited().slot.era;
-    if (const auto& terms = loaded.terms) {
-      out.unbroken_since = terms->unbroken_since;
-      if (terms->expiry != ClusterTime{}) out.expiry = terms->expiry;
-    } else if (kind != Scope::cluster) {
-      out.unbroken_since = ClusterTime::max();  // an agent of 0.6.0 hears of no resume
-    }
-    out.in_clusters_era = scopes->one_era != 0;
-    seen = loaded.record.slot.estimate.span.padded(kReadMargin);
+    fake_->find_era(kind, out);
+    return SPANCLOCK_OK;
   }
-  if (kind == scope()) out.in_era_since = era_memory_.since(out.era.id, seen);
+  const PageView& page = attachment_.load(std::memory_order_acquire)->page;
+  const PageView::Loaded loaded = page.load(kind);
+  // After the slot, since the agent writes it before one.
+  const auto scopes = page.scopes();
+  if (!scopes) return error_of(scopes.error());
+  if (loaded.generation != 0 && !loaded.intact) return SPANCLOCK_ERR_BAD_PAGE;
+  if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
+  if (loaded.record.scope_key != scopes->key(kind) || loaded.record.slot.era.id == 0)
+    return SPANCLOCK_ERR_NOT_SYNCED;
+  out.era = loaded.unlimited().slot.era;
+  out.clusters_era = out.era.id;
+  if (const auto& terms = loaded.terms) {
+    out.unbroken_since = terms->unbroken_since;
+    if (terms->expiry != ClusterTime{}) out.expiry = terms->expiry;
+  } else if (kind != Scope::cluster) {
+    out.unbroken_since = kNotKnownUnbroken;  // an agent of 0.6.0 hears of no resume
+  }
   return SPANCLOCK_OK;
 }
 

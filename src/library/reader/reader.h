@@ -9,7 +9,6 @@
 #include "library/reader/clock_memory.h"
 #include "library/reader/conversion.h"
 #include "library/reader/edge_lines.h"
-#include "library/reader/era_memory.h"
 #include "library/reader/fake_clock.h"
 #include "library/reader/scope_choice.h"
 #include "library/reader/thread_state.h"
@@ -51,8 +50,7 @@ class Reader {
   int read_named(spanclock_reading& out);
   // In the handle's scope, and in the others that have a span.
   int read_all(PerScope<spanclock_reading>& out);
-  // All of `out` but its span, for any of the host's scopes. Call it once attached. It is no
-  // read, so it leaves the thread's signals alone: a program may block them after `open`.
+  // All of `out` but its span, for any of the host's scopes. Call it after a read.
   int find_era(Scope kind, ScopeNow& out);
   // While this stays the same, so do all slots.
   uint64_t slots_written() const;
@@ -167,7 +165,6 @@ class Reader {
   std::atomic<Duration> last_look_ = 0ns;
   ScopeChoice choice_;
   ClockMemory memory_;
-  EraMemory era_memory_;  // of the handle's scope
   const std::string path_;
   const std::unique_ptr<FakeClock> fake_;
 };

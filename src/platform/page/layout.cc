@@ -231,7 +231,7 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   contents.margins = margins(named->cluster);
   // The agent names new scopes before it writes their slots.
   if (first.scope_key != named->key(Scope::cluster)) return contents;
-  contents.scopes = {.cluster = named->cluster, .ids = named->ids, .one_era = named->one_era != 0};
+  contents.scopes = {.cluster = named->cluster, .ids = named->ids};
   if (const auto record = utc();
       record && record->cluster == named->cluster && record->era == first.slot.era.id)
     contents.utc = record->offset();

@@ -60,8 +60,7 @@ struct ScopesRecord {
   // 1 if the agent keeps the DoubtsRecord. One of format 3 leaves that as it finds it, but zeroes
   // this.
   uint64_t lists_doubts = 0;
-  uint64_t one_era = 0;  // from format 7 on: as in PageScopes
-  uint64_t spare = 0;
+  std::array<uint64_t, 2> spare{};
   uint64_t checksum = 0;
 
   bool operator==(const ScopesRecord&) const = default;

@@ -218,7 +218,6 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& 
   for (const Scope scope : kScopes)
     scopes.names[scope].copy(named.names[scope].data(), sizeof(ScopesRecord::Name) - 1);
   named.lists_doubts = lists_doubts_ ? 1 : 0;
-  named.one_era = scopes.one_era ? 1 : 0;
   named.checksum = checksum_of(named);
   // Before the slots, so that a reader who finds a new key in one can look it up.
   Twin<ScopesRecord>& twin = file_->at<PageLayout>()->second.scopes;

@@ -38,10 +38,12 @@ struct PageScopes {
   // All 0 until a server has told the agent. After that, 0 means that the host has no such scope.
   PerScope<ScopeId> ids;
   PerScope<std::string> names;  // for people; the page keeps 63 bytes of each
-  bool one_era = false;         // no scope has eras of its own
 
   bool operator==(const PageScopes&) const = default;
 };
+
+// Of a scope that may have eras of its own, as at feature level 4.
+inline constexpr ClusterTime kNotKnownUnbroken{kLargestDuration};
 
 // Goes with the slot of a region or a site.
 struct SlotTerms {

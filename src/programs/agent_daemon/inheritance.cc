@@ -109,7 +109,7 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
     if (slot.era.id == 0 || (slot.era != left.slot.era && !memory.own_scopes)) continue;
     if (const auto& terms = left.terms[scope]) {
       time.lease = terms->lease;
-      time.unbroken_since = terms->unbroken_since;
+      if (terms->unbroken_since != kNotKnownUnbroken) time.unbroken_since = terms->unbroken_since;
     } else if (memory.leases && scope != Scope::cluster) {
       continue;  // it may be leased
     }

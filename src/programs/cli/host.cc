@@ -78,7 +78,7 @@ std::string page_error(const std::string& page, const std::string& scope, int er
   const auto contents = read_page(page_path(page));
   if (error != SPANCLOCK_ERR_NO_SCOPE || !contents)
     return fmt::format("{}: {}", page_path(page), spanclock_strerror(error));
-  const auto& [cluster, ids, names, one_era] = contents->scopes;
+  const auto& [cluster, ids, names] = contents->scopes;
   return fmt::format("this host is in no scope '{}'; it has 'cluster'{}{}", scope,
                      ids[Scope::region] != 0 ? fmt::format(", '{}'", names[Scope::region]) : "",
                      ids[Scope::site] != 0 ? ", 'site'" : ", and its site has no server");

@@ -155,12 +155,14 @@ void Trust::on_scopes(const PerScope<ScopeId>& scopes) {
 Verdict Trust::admit_scopes(HostReply& reply, Verdict verdict, const PerScope<ScopeId>& scopes,
                             LocalTime now) {
   if (verdict != Verdict::used && !reply.own_scopes) return verdict;
+  // Only a later change of the roster ends the scopes' own eras.
+  if (reply.own_scopes) own_eras_until_ = std::max(own_eras_until_, reply.changes.held);
+  if (memory_.own_eras() && !reply.own_scopes && reply.changes.held >= own_eras_until_)
+    note_leases(reply.era);
   bool counts = false;
   for (const Scope scope : {Scope::region, Scope::site}) {
     if (!reply.gives(scope) || reply.times[scope].id != scopes[scope]) continue;
     const Era told = reply.era_of(scope);
-    if (memory_.own_eras() && !reply.own_scopes && era(scope).id != 0 && told != era(scope))
-      note_leases(told);
     const bool outdated = memory_.leases && reply.times[scope].own_era && !reply.times[scope].lease;
     if (outdated || (told.id < era(scope).id && era_given_[scope])) {
       reply.times[scope] = {};

@@ -221,6 +221,7 @@ class Trust {
   size_t electorate_ = 0;           // most of so many end it
   uint32_t listed_servers_ = 0;     // of its site, by the directory of that which is in use
   std::vector<Layout> layouts_;  // as directories have shown them, the last that was of use first
+  uint64_t own_eras_until_ = 0;  // the most changes that a server with `own_scopes` has held
   uint32_t revision_ = 0;
   uint32_t tries_ = 0;
   bool ready_ = false;
