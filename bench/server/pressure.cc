@@ -1,7 +1,7 @@
 #include "pressure.h"
 
 #include "platform/config/key_files.h"
-#include "protocol/sync/leased.h"
+#include "protocol/sync/kernel_form.h"
 
 namespace sc {
 namespace {
@@ -15,8 +15,8 @@ constexpr Duration kCountingPeriod = 100ms;
 constexpr Duration kLostAfter = 5ms;
 constexpr Duration kExpired = 200ms;  // a server answers no request that is older
 
-bool is_leased(ByteView packet) {
-  return packet.size() == kTimePacket && Channel{packet[1]} == Channel::leased_reply;
+bool is_from_kernel(ByteView packet) {
+  return packet.size() == kTimePacket && Channel{packet[1]} == Channel::kernel_reply;
 }
 
 // Each thread has a copy of its own.
@@ -27,18 +27,18 @@ class ReplyJudge {
   bool operator()(ByteView packet) {
     const Header header = peek(packet).value_or(Header{});
     const HostKeys& host = hosts_[header.host_key % hosts_.size()];
-    const bool leased = is_leased(packet);
-    if (leased && header.cluster == host.cluster &&
+    const bool by_kernel = is_from_kernel(packet);
+    if (by_kernel && header.cluster == host.cluster &&
         std::ranges::equal(common_part(packet), common_)) {
-      return has_leased_mac(packet, digest_, host.ring.front().secret) &&
+      return has_kernel_mac(packet, digest_, host.ring.front().secret) &&
              decode<uint64_t>(packet.subspan(kHeaderSize, sizeof(uint64_t))) == host.id &&
-             decode<LeaseAge>(packet.subspan(kLeaseAgeAt, sizeof(LeaseAge)));
+             decode<ReplyAge>(packet.subspan(kReplyAgeAt, sizeof(ReplyAge)));
     }
     const auto reply = open_reply(packet, host);
     const auto given = [](const ScopeAnswer& time) { return time.id != 0; };
     const bool right = reply && reply->offer == Offer::time && reply->nonce == host.id &&
                        std::ranges::count_if(reply->times.all, given) >= scopes_;
-    if (right && leased) {
+    if (right && by_kernel) {
       common_.assign(common_part(packet).begin(), common_part(packet).end());
       digest_ = digest_of_common(packet);
     }
@@ -48,8 +48,8 @@ class ReplyJudge {
  private:
   std::vector<HostKeys> hosts_;
   int scopes_;
-  // Of the last leased reply that was right. Hashing and decoding these same bytes for every reply
-  // would make the judges slower than the server.
+  // Of the kernel's last reply that was right. Hashing and decoding these same bytes for every
+  // reply would make the judges slower than the server.
   Bytes common_;
   CommonDigest digest_{};
 };
@@ -171,13 +171,13 @@ void Pressure::judge(test::Cable& cable, unsigned queue, const std::stop_token& 
   auto last_heard = Stopwatch::now();
   while (!stop.stop_requested()) {
     size_t right = 0;
-    size_t leased = 0;
+    size_t by_kernel = 0;
     const size_t replies = reflector.take(queue, [&](ByteView reply) {
       right += is_right(reply) ? 1 : 0;
-      leased += is_leased(reply) ? 1 : 0;
+      by_kernel += is_from_kernel(reply) ? 1 : 0;
     });
     lane.answered += right;
-    lane.leased += leased;
+    lane.by_kernel += by_kernel;
     lane.wrong += replies - right;
     if (traffic_.per_second > 0) continue;
     // Looking more often would only take cache lines from the reflector.
@@ -210,13 +210,13 @@ Throughput Pressure::during(const std::function<void()>& work) const {
   const auto start = Stopwatch::now();
   const uint64_t offered = total(&Lane::offered);
   const uint64_t answered = total(&Lane::answered);
-  const uint64_t leased = total(&Lane::leased);
+  const uint64_t by_kernel = total(&Lane::by_kernel);
   work();
   const auto offered_since = static_cast<double>(total(&Lane::offered) - offered);
   const auto answered_since = static_cast<double>(total(&Lane::answered) - answered);
   const double seconds = seconds_since(start);
   return {offered_since / seconds, answered_since / seconds, total(&Lane::wrong), seconds,
-          static_cast<double>(total(&Lane::leased) - leased) / answered_since};
+          static_cast<double>(total(&Lane::by_kernel) - by_kernel) / answered_since};
 }
 
 Traffic host_traffic(const ServerKeys& keys, SiteId site, size_t count, int scopes,

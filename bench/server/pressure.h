@@ -31,7 +31,7 @@ struct Throughput {
   double answered = 0;
   uint64_t wrong = 0;
   double seconds = 0;
-  double leased = 0;  // the share of replies that the server's kernel made
+  double by_kernel = 0;  // the share of replies that the server's kernel made
 };
 
 class Pressure {
@@ -51,7 +51,7 @@ class Pressure {
     Count offered{};
     Count lost{};
     Count answered{};
-    Count leased{};
+    Count by_kernel{};
     Count wrong{};
     std::atomic<int64_t> period = 0;  // in which losses were last counted
   };

@@ -27,7 +27,7 @@ struct Options {
   size_t per_card = kCardPeriod / Settings{}.host_poll;
 };
 
-// For 1.5 s a new server may want its hosts' spans, and then grants no leases.
+// For 1.5 s a new server may want its hosts' spans, and then prepares no replies.
 constexpr Duration kSettling = 1500ms;
 constexpr size_t kHostKeys = 20'000;
 
@@ -37,7 +37,7 @@ struct Way {
   std::string_view name;
   bool cable = false;
   bool xdp = false;
-  bool leases = false;
+  bool in_kernel = false;
   bool niced = false;  // the threads that receive give way to the server's, as docs/xdp.md advises
 };
 // The second shows how the two links compare, since chronyd is run on loopback only.
@@ -74,7 +74,7 @@ void print_row(std::string_view name, unsigned cores, const Measured& result,
                std::string_view more) {
   fmt::print("{:<18}{:>6}{:>11.0f}{:>11.0f}{:>10.0f}{:>9.2f}{:>7.0f}%{:>9.0f}%{:>7}  {}\n", name,
              cores, result.offered, result.answered, result.answered / cores, result.cpu_us,
-             result.cpu_us * result.answered / cores / 1e4, 100 * result.leased, result.wrong,
+             result.cpu_us * result.answered / cores / 1e4, 100 * result.by_kernel, result.wrong,
              more);
   std::fflush(stdout);
 }
@@ -122,9 +122,9 @@ Throughput run_spanclock(const Way& way, unsigned cores, const Options& options)
   std::optional<Network> network;
   std::optional<Cable> cable;
   if (way.cable) cable.emplace(network.emplace(1, cores), seats.paced_senders.count);
-  // A server that watches a VMClock grants no leases.
+  // A server that watches a VMClock prepares no replies.
   const TempFolder folder;
-  const std::string vmclock = way.xdp && !way.leases ? Rig::fake_vmclock(folder) : "none";
+  const std::string vmclock = way.xdp && !way.in_kernel ? Rig::fake_vmclock(folder) : "none";
   const RigOptions alone{.servers = 1,
                          .program = options.server,
                          .software_clocks = false,
@@ -143,7 +143,7 @@ Throughput run_spanclock(const Way& way, unsigned cores, const Options& options)
           return reply && reply->times[Scope::region].id != 0 && reply->times[Scope::site].id != 0;
         }),
         "the server comes up in every scope");
-  if (way.leases) std::this_thread::sleep_for(kSettling);
+  if (way.in_kernel) std::this_thread::sleep_for(kSettling);
   const Address& address = rig.member(0).address;
   WidthProbe width(address, host_keys_of(rig.keys(), 1));
   Traffic traffic =
@@ -169,7 +169,8 @@ Throughput run_spanclock(const Way& way, unsigned cores, const Options& options)
   return result;
 }
 
-// A step of the wall clock silences a server for a moment, and suspends leases for longer.
+// A step of the wall clock silences a server for a moment, and suspends prepared replies for
+// longer.
 Throughput run_undisturbed(const Way& way, unsigned cores, const Options& options) {
   const Machine machine = must(Machine::identify());
   const Duration before = machine.wall_steps();
@@ -223,7 +224,7 @@ int compare(const std::vector<Way>& ways, const Options& options) {
     const double peer = options.chronyd.empty() ? 0 : run_chronyd(options).answered;
     for (const unsigned cores : options.cores) {
       for (const Way& way : ways) {
-        if (cores > 1 && way.cable && !way.leases) continue;
+        if (cores > 1 && way.cable && !way.in_kernel) continue;
         const Throughput ours = run_undisturbed(way, cores, options);
         wrong += ours.wrong;
         if (cores == 1 && peer > 0) ratios[way.name].push_back(ours.answered / peer);

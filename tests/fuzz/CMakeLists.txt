@@ -18,7 +18,7 @@ spanclock_fuzzer(page spanclock_page)
 spanclock_fuzzer(fleet spanclock_admin spanclock_fleet)
 spanclock_fuzzer(frames spanclock_xdp)
 spanclock_fuzzer(ids spanclock_static spanclock_base)
-spanclock_fuzzer(leased spanclock_responder spanclock_xdp)
+spanclock_fuzzer(kernel_reply spanclock_responder spanclock_xdp)
 spanclock_fuzzer(migration spanclock_server spanclock_os)
 target_compile_definitions(fuzz_migration PRIVATE
                            SAMPLES="${PROJECT_SOURCE_DIR}/tests/formats/0.1.0/ran")

@@ -1,7 +1,7 @@
 // Replies in which a scope is not in the cluster's era.
 
 #include "fixture.h"
-#include "protocol/sync/leased.h"
+#include "protocol/sync/kernel_form.h"
 
 namespace sc::test {
 namespace {
@@ -56,12 +56,12 @@ TEST_F(OwnEraReply, IsOfAnotherScopeToTheLastReleaseUnlessTheErasAreOne) {
   EXPECT_EQ(id_as_released(), id_of("a"));
 }
 
-TEST_F(OwnEraReply, FitsALeaseAndAgesThereAtItsOwnRates) {
+TEST_F(OwnEraReply, FitsTheKernelsReplyAndAgesThereAtItsOwnRates) {
   const HostReply common = responder.common_reply(kNow, service).value();
-  TimePacket packet = blank_leased_reply(9, common).value();
-  std::ranges::copy(encode(Header{kWireVersion, Channel::leased_reply, 9, 1, 5}), packet.begin());
-  std::ranges::copy(encode(LeaseAge{1'000'000, 1'000'000}), packet.begin() + kLeaseAgeAt);
-  Bytes covered(packet.begin(), packet.begin() + kLeasedMacCovers);
+  TimePacket packet = blank_kernel_reply(9, common).value();
+  std::ranges::copy(encode(Header{kWireVersion, Channel::kernel_reply, 9, 1, 5}), packet.begin());
+  std::ranges::copy(encode(ReplyAge{1'000'000, 1'000'000}), packet.begin() + kReplyAgeAt);
+  Bytes covered(packet.begin(), packet.begin() + kKernelMacCovers);
   append(covered, digest_of_common(packet));
   std::ranges::copy(mac_of(covered, host_keys().ring[0].secret), packet.end() - kMacSize);
   const HostReply got = open_reply(packet, host_keys()).value();

@@ -4,7 +4,7 @@
 
 #include "by_xdp.h"
 #include "platform/clock/machine.h"
-#include "protocol/sync/leased.h"
+#include "protocol/sync/kernel_form.h"
 #include "rig/load.h"
 #include "tools/fleet/census.h"
 
@@ -21,13 +21,13 @@ class Crowd {
   static constexpr uint64_t kBurst = 96;
 
   Crowd(std::vector<Address> servers, HostKeys keys)
-      : servers_(std::move(servers)), keys_(std::move(keys)), leased_(servers_.size()) {
+      : servers_(std::move(servers)), keys_(std::move(keys)), by_kernel_(servers_.size()) {
     thread_ = std::jthread([this](const std::stop_token& stop) {
       for (size_t n = 0; !stop.stop_requested(); ++n) ask(n % servers_.size());
     });
   }
 
-  uint64_t leased(size_t server) const { return leased_[server]; }
+  uint64_t by_kernel(size_t server) const { return by_kernel_[server]; }
   uint64_t answered() const { return answered_; }
 
  private:
@@ -64,8 +64,8 @@ class Crowd {
     ASSERT_GE(answer.latest_at_receipt, burst.passed);
     passed_ = std::max(passed_, answer.earliest_at_reply);
     ++answered_;
-    if (peek(packet.bytes)->channel == Channel::leased_reply) {
-      ++leased_.at(std::ranges::find(servers_, packet.from) - servers_.begin());
+    if (peek(packet.bytes)->channel == Channel::kernel_reply) {
+      ++by_kernel_.at(std::ranges::find(servers_, packet.from) - servers_.begin());
     }
   }
 
@@ -76,7 +76,7 @@ class Crowd {
   ReceiveBuffer buffer_{kBurst};
   std::vector<Burst> bursts_;  // by nonce
   ClusterTime passed_;
-  std::vector<std::atomic<uint64_t>> leased_;
+  std::vector<std::atomic<uint64_t>> by_kernel_;
   std::atomic<uint64_t> answered_ = 0;
   std::jthread thread_;
 };
@@ -113,8 +113,8 @@ class ByKernel : public ByXdp {
 
   void expect_all_kernels_to_answer() {
     for (size_t server = 0; server < rig->size(); ++server) {
-      const uint64_t before = crowd->leased(server);
-      EXPECT_TRUE(eventually([&] { return crowd->leased(server) > before + 1000; })) << server;
+      const uint64_t before = crowd->by_kernel(server);
+      EXPECT_TRUE(eventually([&] { return crowd->by_kernel(server) > before + 1000; })) << server;
     }
     expect_all_to_serve();
   }
@@ -163,9 +163,9 @@ TEST_F(ByKernel, APausedServersKernelIsSilentAfterAMillisecond) {
   for (int round = 0; round < 5; ++round) {
     expect_all_kernels_to_answer();
     pause(0);
-    const auto lease_ends = std::chrono::steady_clock::now() + 1ms;
+    const auto runs_out = std::chrono::steady_clock::now() + 1ms;
     auto source = must(LoadSource::open(kAnyAddress, 16, {request()}));
-    std::this_thread::sleep_until(lease_ends);
+    std::this_thread::sleep_until(runs_out);
     source.send(rig->member(0).address, 512);
     EXPECT_TRUE(reaches_a_socket({rig->member(0).address.ip, 9000}));
     EXPECT_EQ(source.drain(), 0);
@@ -214,13 +214,13 @@ TEST_P(CardsByKernel, TheServerListsEveryHostWhoseCardItsKernelAnswered) {
   uint64_t id = 0;
   ASSERT_TRUE(eventually([&] {
     for (int n = 0; n < 50 && by_kernel.size() < 100; ++n) {
-      // The port chooses the queue, and only the crowd's queue has a lease.
+      // The port chooses the queue, and only the crowd's queue has a prepared reply.
       const UdpSocket socket = must(UdpSocket::open(kAnyAddress));
       const HostCard card{
           .id = ++id, .name = fmt::format("h{}", id), .site = Rig::kSite, .run = 1, .serial = 1};
       socket.send(rig->member(0).address, seal_request({.nonce = id, .card = card}, host));
       const Bytes reply = next(socket, 200ms);
-      if (peek(reply).value_or(Header{}).channel == Channel::leased_reply &&
+      if (peek(reply).value_or(Header{}).channel == Channel::kernel_reply &&
           open_reply(reply, host).value().nonce == id) {
         by_kernel[card.name] = socket.local().port;
       }

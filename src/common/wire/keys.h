@@ -79,7 +79,7 @@ enum class Channel : uint8_t {
   admin_reply,
   fleet_request,
   fleet_reply,
-  leased_reply,  // to a host; see sync/leased.h
+  kernel_reply,  // to a host; see sync/kernel_form.h
   retired,       // release 0.5.0 sent follow-ups on it
   pass,          // to a command; see return_address.h
 };

@@ -19,6 +19,6 @@ endfunction()
 spanclock_part(xdp spanclock_clock spanclock_sync PkgConfig::xdp)
 
 # port.cc includes the program's bytes.
-spanclock_bpf(redirect redirect.h lease.h leased_reply.h)
+spanclock_bpf(redirect redirect.h prepared.h kernel_reply.h)
 set_source_files_properties(port.cc PROPERTIES OBJECT_DEPENDS ${object}
                                                   COMPILE_DEFINITIONS BPF_OBJECT="${object}")

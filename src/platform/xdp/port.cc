@@ -42,10 +42,10 @@ Result<Object> load(std::span<const Destination> destinations, std::span<const X
   if (!object) return fail("can't read the XDP program: {}", last_error());
   bpf_map* wanted = bpf_object__find_map_by_name(object.get(), "destinations");
   bpf_map* sockets = bpf_object__find_map_by_name(object.get(), "queues");
-  bpf_map* leases = bpf_object__find_map_by_name(object.get(), "leases");
+  bpf_map* preparations = bpf_object__find_map_by_name(object.get(), "preparations");
   bool loaded = bpf_map__set_max_entries(wanted, destinations.size()) == 0 &&
                 bpf_map__set_max_entries(sockets, queues.size()) == 0 &&
-                bpf_map__set_max_entries(leases, queues.size()) == 0 &&
+                bpf_map__set_max_entries(preparations, queues.size()) == 0 &&
                 bpf_object__load(object.get()) == 0;
   for (const Destination& destination : destinations) {
     const uint8_t unused = 0;
@@ -63,19 +63,20 @@ Result<Object> load(std::span<const Destination> destinations, std::span<const X
   return object;
 }
 
-Result<std::vector<Lessor>> lessors_of(const Object& object, size_t queues) {
+Result<std::vector<Preparer>> lessors_of(const Object& object, size_t queues) {
   const auto machine = TRY(Machine::identify());
-  const size_t size = queues * sizeof(Leases);
+  const size_t size = queues * sizeof(Preparations);
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED,
-                      bpf_object__find_map_fd_by_name(object.get(), "leases"), 0);
+                      bpf_object__find_map_fd_by_name(object.get(), "preparations"), 0);
   if (memory == MAP_FAILED) return fail("can't map the XDP program's memory: {}", last_error());
-  const std::shared_ptr<Leases> all(static_cast<Leases*>(memory),
-                                    [size](Leases* start) { munmap(start, size); });
-  std::vector<Lessor> lessors;
-  while (lessors.size() < queues) {
-    lessors.emplace_back(std::shared_ptr<Leases>(all, all.get() + lessors.size()), machine);
+  const std::shared_ptr<Preparations> all(static_cast<Preparations*>(memory),
+                                          [size](Preparations* start) { munmap(start, size); });
+  std::vector<Preparer> preparers;
+  while (preparers.size() < queues) {
+    preparers.emplace_back(std::shared_ptr<Preparations>(all, all.get() + preparers.size()),
+                           machine);
   }
-  return lessors;
+  return preparers;
 }
 
 Result<Fd> attach(const Object& object, const Interface& interface) {
@@ -102,7 +103,7 @@ Result<XdpPort> XdpPort::open(const std::string& interface, const Address& local
   const auto object = TRY(load(destinations, port.queues));
   port.link = TRY(attach(object, found));
   if (!found.sends_xdp_frames()) return port;
-  port.lessors = TRY(lessors_of(object, found.queues));
+  port.preparers = TRY(lessors_of(object, found.queues));
   return port;
 }
 

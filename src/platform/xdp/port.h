@@ -2,14 +2,15 @@
 
 // A UDP port, taken from an interface before the kernel's network stack sees its datagrams.
 
-#include "platform/xdp/lessor.h"
+#include "platform/xdp/preparer.h"
 #include "platform/xdp/queue.h"
 
 namespace sc {
 
 struct XdpPort {
   std::vector<XdpQueue> queues;  // one for each of the interface's
-  std::vector<Lessor> lessors;   // by queue; none if the interface can't send the program's replies
+  std::vector<Preparer>
+      preparers;  // by queue; none if the interface can't send the program's replies
   // Keeps redirect.bpf.c on the interface. The kernel takes the program off when this closes, so
   // also when the process dies.
   Fd link;

@@ -1,6 +1,6 @@
 // Runs in the kernel for every frame that the interface receives, and takes the plain UDP datagrams
-// for the hosts' port. Under a lease it answers those that it can. It stamps the others, and hands
-// them to the server.
+// for the hosts' port. From a prepared reply it answers those that it can. It stamps the others,
+// and hands them to the server.
 //
 // All else goes its usual way unchanged. That includes requests with a VLAN tag, IP options or
 // fragments, or on a queue that the server didn't take, which so reach its sockets.
@@ -17,7 +17,7 @@
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 
-#include "leased_reply.h"
+#include "kernel_reply.h"
 
 enum {
   kFragmentBits = 0x3fff,
@@ -45,8 +45,8 @@ struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
   __uint(map_flags, BPF_F_MMAPABLE);
   __type(key, __u32);
-  __type(value, struct Leases);
-} leases SEC(".maps");
+  __type(value, struct Preparations);
+} preparations SEC(".maps");
 
 // NOLINTBEGIN(clang-analyzer-security.insecureAPI.*): the kernel has no memcpy_s
 
@@ -106,7 +106,7 @@ SC_INLINE void turn_around(struct ethhdr* ethernet, int is_v4, struct udphdr* ud
   udp->check = check == 0 ? 0xffff : check;  // zero means that there is none
 }
 
-SC_INLINE void count_reply(struct LeaseUse* use, __u64 now_ns) {
+SC_INLINE void count_reply(struct PreparedUse* use, __u64 now_ns) {
   const __u64 gap = now_ns - use->last_ns;
   use->busy_ns += gap < kBusyGapNs ? gap : kBusyGapNs;
   use->last_ns = now_ns;
@@ -125,7 +125,7 @@ SC_INLINE int is_servers(const struct Destination* to, __u64* last) {
 }
 
 // Copies the frame to the next place in the ring, and returns whether there was one.
-SC_INLINE int keep(struct Leases* own, const void* frame, int is_v4) {
+SC_INLINE int keep(struct Preparations* own, const void* frame, int is_v4) {
   enum { kV4Size = sizeof(struct ethhdr) + sizeof(struct iphdr) + kDatagramSize };
   enum { kV6Size = sizeof(struct ethhdr) + sizeof(struct ipv6hdr) + kDatagramSize };
   const __u64 kept = own->use.kept;
@@ -140,30 +140,31 @@ SC_INLINE int keep(struct Leases* own, const void* frame, int is_v4) {
 
 // Returns XDP_PASS, with the frame unchanged, unless it has answered.
 //
-// Leases are granted only on x86-64, where loads stay in order, and so do stores, unless the
+// Replies are prepared only on x86-64, where loads stay in order, and so do stores, unless the
 // compiler moves them.
-SC_INLINE int answer(struct Leases* own, struct ethhdr* ethernet, const __u8* end, int is_v4) {
+SC_INLINE int answer(struct Preparations* own, struct ethhdr* ethernet, const __u8* end,
+                     int is_v4) {
   struct udphdr* udp =
       (void*)(ethernet + 1) + (is_v4 ? sizeof(struct iphdr) : sizeof(struct ipv6hdr));
   if ((__u8*)udp + kDatagramSize > end || udp->len != bpf_htons(kDatagramSize)) {
     return XDP_PASS;
   }
   const __u64 serial = *(volatile __u64*)&own->serial;
-  const struct Lease* lease = serial % 2 == 0 ? &own->both[0] : &own->both[1];
+  const struct Prepared* prepared = serial % 2 == 0 ? &own->both[0] : &own->both[1];
   const __u64 now_ns = bpf_ktime_get_boot_ns();
-  if (!lease_covers(lease, now_ns)) return XDP_PASS;
-  if (now_ns - lease->before_ns > lease->renew_after_ns && own->use.renewing != serial) {
+  if (!is_fresh(prepared, now_ns)) return XDP_PASS;
+  if (now_ns - prepared->before_ns > prepared->renew_after_ns && own->use.renewing != serial) {
     own->use.renewing = serial;
     return XDP_PASS;
   }
   __u8* packet = (__u8*)(udp + 1);
   if (is_of_old_agent(packet, end)) return XDP_PASS;
   const int has_card = packet[8 * kPassWord - 1] != 0;
-  if ((has_card && !keep(own, ethernet, is_v4)) || !reply_under(lease, now_ns, packet))
+  if ((has_card && !keep(own, ethernet, is_v4)) || !reply_under(prepared, now_ns, packet))
     return XDP_PASS;
-  turn_around(ethernet, is_v4, udp, lease->sum);
+  turn_around(ethernet, is_v4, udp, prepared->sum);
   asm volatile("" ::: "memory");
-  if (lease->serial != serial) return XDP_DROP;  // it was being rewritten
+  if (prepared->serial != serial) return XDP_DROP;  // it was being rewritten
   own->use.kept += has_card;
   count_reply(&own->use, now_ns);
   return XDP_TX;
@@ -204,7 +205,7 @@ int spanclock(struct xdp_md* frame) {
   }
   __builtin_memcpy(to.link_address, ethernet->h_dest, ETH_ALEN);
   const __u32 queue = frame->rx_queue_index;
-  struct Leases* own = bpf_map_lookup_elem(&leases, &queue);
+  struct Preparations* own = bpf_map_lookup_elem(&preparations, &queue);
   if (!own || !is_servers(&to, own->use.destination)) return XDP_PASS;
 
   const int verdict = answer(own, ethernet, end, is_v4);

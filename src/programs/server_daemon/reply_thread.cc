@@ -13,12 +13,13 @@ using Stopwatch = std::chrono::steady_clock;
 constexpr int kNiceSteps = 4;
 // Requests that wait at once.
 constexpr size_t kBacklog = 16;
-// The kernel answers several times as fast as a thread, but less narrowly. So it gets leases only
-// from a backlog or this load on, which is still too low to slow hosts down, and until the next.
+// The kernel answers several times as fast as a thread, but less narrowly. So it gets prepared
+// replies only from a backlog or this load on, which is still too low to slow hosts down, and until
+// the next.
 constexpr double kCrowdedLoad = 0.5;
 constexpr double kCalmLoad = 0.2;
 // Renewing this often takes a fifth of a core. A server that is slowing its hosts down costs them
-// more width than older leases do, so it renews less often.
+// more width than older replies do, so it renews less often.
 constexpr Duration kRenewal = 50us;
 constexpr Duration kRenewalWhilePacing = 200us;
 
@@ -70,7 +71,8 @@ void ReplyThread::run() {
   lower_this_thread(kNiceSteps);
   std::vector<pollfd> fds{{common_->fd(), POLLIN}, {ticketed_->fd(), POLLIN}, {stop_.fd(), POLLIN}};
   for (const XdpSource& source : sources_) fds.push_back({source.queue.fd(), POLLIN});
-  // Or else a lease could run out within one time slice of the kernel's thread that receives.
+  // Or else a prepared reply could run out within one time slice of the kernel's thread that
+  // receives.
   if (!sources_.empty()) hasten_this_thread();
   auto period_start = Stopwatch::now();
   Duration busy{};
@@ -91,8 +93,8 @@ void ReplyThread::run() {
 bool ReplyThread::serve_sources() {
   bool more = false;
   for (XdpSource& source : sources_) {
-    if (source.lessor) {
-      source.lessor->take_kept([this](const Address& from, ByteView request) {
+    if (source.preparer) {
+      source.preparer->take_kept([this](const Address& from, ByteView request) {
         pass_on(responder_.sighting_in(request), from);
       });
     }
@@ -101,7 +103,7 @@ bool ReplyThread::serve_sources() {
     counts_.by_xdp += batch.size();
     serve(batch, &source.queue, *common_);
     crowded_ = crowded_ || batch.size() >= kBacklog;
-    if (source.lessor) source.lessor->replace(new_lease(*source.lessor));
+    if (source.preparer) source.preparer->replace(prepare(*source.preparer));
     more = more || batch.size() == kBatch;
   }
   // Even an empty batch samples the wall clock, which later stamps are placed by.
@@ -178,25 +180,25 @@ void ReplyThread::pass_on(std::optional<Sighting>&& sighting, const Address& fro
   if (!fleet_->put(std::move(*sighting))) ++counts_.dropped_cards;
 }
 
-std::optional<Lease> ReplyThread::new_lease(const Lessor& lessor) {
+std::optional<Prepared> ReplyThread::prepare(const Preparer& preparer) {
   const Briefing& briefing = briefing_.get();
-  if (!crowded_ || !briefing.may_lease) return std::nullopt;
-  const Duration before = lessor.boot_time();
+  if (!crowded_ || !briefing.may_prepare) return std::nullopt;
+  const Duration before = preparer.boot_time();
   const auto now = clock_.now(briefing.baseline);
-  const Duration after = lessor.boot_time();
+  const Duration after = preparer.boot_time();
   if (!now) return std::nullopt;
   responder_.set_wall_steps(clock_.wall_steps());
   const auto common = responder_.common_reply(*now, briefing.service);
   if (!common) return std::nullopt;
-  return lease_of(*common, *briefing.keys, {before, after},
-                  responder_.pace() > 0ns ? kRenewalWhilePacing : kRenewal);
+  return prepared_from(*common, *briefing.keys, {before, after},
+                       responder_.pace() > 0ns ? kRenewalWhilePacing : kRenewal);
 }
 
 void ReplyThread::report_load(Duration busy, Duration over) {
   const uint64_t before = counts_.replies();
   for (XdpSource& source : sources_) {
-    if (!source.lessor) continue;
-    const KernelWork work = source.lessor->new_work();
+    if (!source.preparer) continue;
+    const KernelWork work = source.preparer->new_work();
     counts_.by_kernel += work.replies;
     busy += work.busy;
   }

@@ -8,7 +8,7 @@
 
 #include "platform/clock/clock.h"
 #include "platform/os/udp.h"
-#include "platform/xdp/lessor.h"
+#include "platform/xdp/preparer.h"
 #include "platform/xdp/queue.h"
 #include "programs/server_daemon/fleet_thread.h"
 #include "programs/server_daemon/handoff.h"
@@ -22,7 +22,7 @@ struct Briefing {
   Service service;
   Baseline baseline;
   std::shared_ptr<const ServerKeys> keys;
-  bool may_lease = false;                         // see why_no_leases
+  bool may_prepare = false;                       // see why_no_kernel_replies
   Duration pace{};                                // as in the sum of all threads' counts
   double declared_capacity = Capacity::kUnknown;  // of one thread
   double assumed_capacity = Capacity::kUnknown;   // likewise, by what its neighbours have found
@@ -49,7 +49,7 @@ struct ReplyCounts {
 // One queue of the server's `xdp_interface`.
 struct XdpSource {
   XdpQueue queue;
-  std::optional<Lessor> lessor;  // absent: the kernel can't send replies there
+  std::optional<Preparer> preparer;  // absent: the kernel can't send replies there
 };
 
 class ReplyThread {
@@ -89,7 +89,7 @@ class ReplyThread {
   void warn_of_old_agent(const Address& host);
   void pass_on(std::optional<Sighting>&& sighting, const Address& from);
   // Nothing, unless the kernel should answer for the next moment.
-  std::optional<Lease> new_lease(const Lessor& lessor);
+  std::optional<Prepared> prepare(const Preparer& preparer);
   void report_load(Duration busy, Duration over);
 
   Latest<Briefing> briefing_;

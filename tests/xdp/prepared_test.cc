@@ -4,28 +4,28 @@
 
 #include "../sync/fixture.h"
 #include "common/base/random.h"
-#include "platform/xdp/leased_reply.h"
-#include "platform/xdp/lessor.h"
-#include "protocol/sync/leased.h"
+#include "platform/xdp/kernel_reply.h"
+#include "platform/xdp/preparer.h"
+#include "protocol/sync/kernel_form.h"
 
 namespace sc::test {
 namespace {
 
 constexpr Duration kGranted = 1000s;  // on the boot clock
 
-class Leasing : public testing::Test {
+class PreparedReply : public testing::Test {
  protected:
   std::optional<HostReply> common() { return responder.common_reply(kNow, service); }
-  Lease lease(Duration blur = {}) {
-    return lease_of(common().value(), keys, {kGranted - blur, kGranted + blur}, 50us).value();
+  Prepared prepared(Duration blur = {}) {
+    return prepared_from(common().value(), keys, {kGranted - blur, kGranted + blur}, 50us).value();
   }
 
   // Empty if the program leaves the request to the server.
-  static Bytes answer(const Lease& lease, const Bytes& asking, Duration age = {}) {
+  static Bytes answer(const Prepared& prepared, const Bytes& asking, Duration age = {}) {
     Bytes packet = asking;
     const auto now = static_cast<uint64_t>((kGranted + age).count());
-    if (packet.size() == kTimePacket && lease_covers(&lease, now) != 0 &&
-        reply_under(&lease, now, packet.data()) != 0) {
+    if (packet.size() == kTimePacket && is_fresh(&prepared, now) != 0 &&
+        reply_under(&prepared, now, packet.data()) != 0) {
       return packet;
     }
     EXPECT_EQ(packet, asking);
@@ -46,67 +46,68 @@ class Leasing : public testing::Test {
   Bytes request = seal_request({.nonce = 42}, host_keys());
 };
 
-TEST_F(Leasing, ButForTheClockReadingsAReplyIsTheResponders) {
+TEST_F(PreparedReply, ButForTheClockReadingsAReplyIsTheResponders) {
   service.times[Scope::site] = service.times.cluster();
   service.times[Scope::site].id = 77;
   service.changes = {3, 2, 1};
   service.salt = 5;
   service.utc.emplace();
-  HostReply leased = open_reply(answer(lease(), request), host_keys()).value();
-  EXPECT_EQ(leased.times[Scope::region].answer.latest_at_receipt, ClusterTime{});
+  HostReply by_kernel = open_reply(answer(prepared(), request), host_keys()).value();
+  EXPECT_EQ(by_kernel.times[Scope::region].answer.latest_at_receipt, ClusterTime{});
   const HostReply expected = responders(0ns);
   for (const Scope scope : {Scope::cluster, Scope::site}) {
-    ClusterTime& latest = leased.times[scope].answer.latest_at_receipt;
+    ClusterTime& latest = by_kernel.times[scope].answer.latest_at_receipt;
     EXPECT_LT(latest - expected.times[scope].answer.latest_at_receipt, 10ns);
     latest = expected.times[scope].answer.latest_at_receipt;
   }
-  leased.queued_ns = 0;
-  EXPECT_EQ(encode(leased), encode(expected));
+  by_kernel.queued_ns = 0;
+  EXPECT_EQ(encode(by_kernel), encode(expected));
 }
 
-TEST_F(Leasing, OnlyHostsThatTakeLeasesAreToldOfOne) {
+TEST_F(PreparedReply, OnlyHostsThatTakeLeasesAreToldOfOne) {
   const Bytes of_060 = seal_request({.nonce = 43}, host_keys());
   ScopeTime& site = service.times[Scope::site] = service.times.cluster();
   service.utc.emplace();
-  EXPECT_FALSE(answer(lease(), of_060).empty());
+  EXPECT_FALSE(answer(prepared(), of_060).empty());
   site.leased = {{kNow.ticks, {kNoon, kNoon}}, {}, {}, kNoon + kLease};
-  EXPECT_TRUE(answer(lease(), of_060).empty());
-  const HostReply got = open_reply(answer(lease(), request, 500us), host_keys()).value();
+  EXPECT_TRUE(answer(prepared(), of_060).empty());
+  const HostReply got = open_reply(answer(prepared(), request, 500us), host_keys()).value();
   const AnswerLease told = got.times[Scope::site].lease.value();
   EXPECT_EQ(told.expiry, kNoon + kLease);
   EXPECT_GT(told.base.value().latest_at_receipt, kNoon + 520us);
   site.leased.reset();
   site.unbroken_since = kNoon - 1s;
-  EXPECT_TRUE(answer(lease(), of_060).empty());
+  EXPECT_TRUE(answer(prepared(), of_060).empty());
 }
 
-TEST_F(Leasing, TheLongestCommonReplyFits) {
+TEST_F(PreparedReply, TheLongestCommonReplyFits) {
   service.times[Scope::region] = service.times[Scope::site] = service.times.cluster();
   service.utc = UtcOffset{ClusterTime{1s}, -3ms, 4ms, true};
   HostReply longest = common().value();
   longest.aim_ns = packed_aim(1s);
-  const Lease held = lease_of(longest, keys, {kGranted, kGranted}, 50us).value();
-  const HostReply leased = open_reply(answer(held, request), host_keys()).value();
-  EXPECT_EQ(leased.utc, service.utc);
-  EXPECT_EQ(leased.aim_ns, longest.aim_ns);
+  const Prepared held = prepared_from(longest, keys, {kGranted, kGranted}, 50us).value();
+  const HostReply by_kernel = open_reply(answer(held, request), host_keys()).value();
+  EXPECT_EQ(by_kernel.utc, service.utc);
+  EXPECT_EQ(by_kernel.aim_ns, longest.aim_ns);
 }
 
-TEST_F(Leasing, AtAnySlewTheEdgesLieOutsideTheResponders) {
+TEST_F(PreparedReply, AtAnySlewTheEdgesLieOutsideTheResponders) {
   service.times[Scope::region] = service.times[Scope::site] = service.times.cluster();
   Random random(1);
   for (int trial = 0; trial < 3000; ++trial) {
     const uint32_t ppm = trial % 2 == 0 ? 100 : kLargestPpm;
     service.era.oscillator_ppm = service.era.slew_ppm = ppm;
     const Duration blur{random.below(20'000)};
-    const Duration age = blur + Duration{random.below(kLeaseNs - 2 * blur.count())};
-    const HostReply leased = open_reply(answer(lease(blur), request, age), host_keys()).value();
+    const Duration age = blur + Duration{random.below(kPreparedNs - 2 * blur.count())};
+    const HostReply by_kernel =
+        open_reply(answer(prepared(blur), request, age), host_keys()).value();
     // The counter's true advance, with the boot clock as slow and as fast as can be.
     for (const Duration ticks : {(age + blur) * 4 / 3, (age - blur) * 4 / 5}) {
       const HostReply exact = responders(ticks);
-      ASSERT_LE(leased.replied.ticks, exact.replied.ticks);
-      ASSERT_GE(leased.replied.ticks - Duration{leased.queued_ns}, exact.replied.ticks);
+      ASSERT_LE(by_kernel.replied.ticks, exact.replied.ticks);
+      ASSERT_GE(by_kernel.replied.ticks - Duration{by_kernel.queued_ns}, exact.replied.ticks);
       for (const Scope scope : kScopes) {
-        const Answer& given = leased.times[scope].answer;
+        const Answer& given = by_kernel.times[scope].answer;
         ASSERT_LE(given.earliest_at_reply, exact.times[scope].answer.earliest_at_reply);
         ASSERT_GE(given.latest_at_receipt, exact.times[scope].answer.latest_at_receipt);
       }
@@ -114,21 +115,21 @@ TEST_F(Leasing, AtAnySlewTheEdgesLieOutsideTheResponders) {
   }
 }
 
-TEST_F(Leasing, AgeCostsAQuarterOfItselfInHalfWidth) {
-  const HostReply reply = open_reply(answer(lease(), request, 60us), host_keys()).value();
+TEST_F(PreparedReply, AgeCostsAQuarterOfItselfInHalfWidth) {
+  const HostReply reply = open_reply(answer(prepared(), request, 60us), host_keys()).value();
   EXPECT_NEAR(reply.half_width(0ns, 0ns) / 1.0us, 20 + 16, 0.1);
 }
 
-TEST_F(Leasing, ALeaseRunsOutAndDoesNotReachBack) {
-  EXPECT_FALSE(answer(lease(), request, 1ms - 1ns).empty());
-  EXPECT_TRUE(answer(lease(), request, 1ms).empty());
-  EXPECT_TRUE(answer(lease(), request, Duration{int64_t{1} << 32}).empty());
-  EXPECT_TRUE(answer(lease(), request, -1ns).empty());
-  EXPECT_TRUE(answer(lease(1ms), request, 1ms).empty()) << "its writer was held up";
+TEST_F(PreparedReply, ItRunsOutAndDoesNotReachBack) {
+  EXPECT_FALSE(answer(prepared(), request, 1ms - 1ns).empty());
+  EXPECT_TRUE(answer(prepared(), request, 1ms).empty());
+  EXPECT_TRUE(answer(prepared(), request, Duration{int64_t{1} << 32}).empty());
+  EXPECT_TRUE(answer(prepared(), request, -1ns).empty());
+  EXPECT_TRUE(answer(prepared(1ms), request, 1ms).empty()) << "its writer was held up";
   EXPECT_TRUE(answer({}, request).empty());
 }
 
-TEST_F(Leasing, ThereIsNoneWithoutTimeOrWhileHostsSpansMatter) {
+TEST_F(PreparedReply, ThereIsNoneWithoutTimeOrWhileHostsSpansMatter) {
   const Service sound = service;
   for (const auto spoil : std::initializer_list<void (*)(Service&)>{
            [](Service& own) { own.member = false; }, [](Service& own) { own.oscillator = 8; },
@@ -145,20 +146,20 @@ TEST_F(Leasing, ThereIsNoneWithoutTimeOrWhileHostsSpansMatter) {
   EXPECT_FALSE(common());
 }
 
-TEST_F(Leasing, DirectoriesAndLongCardsAreLeftToTheServer) {
+TEST_F(PreparedReply, DirectoriesAndLongCardsAreLeftToTheServer) {
   Bytes listing = seal_request({.listing = Listing::hosts_site}, host_keys());
   listing.resize(kTimePacket);
-  EXPECT_TRUE(answer(lease(), listing).empty());
+  EXPECT_TRUE(answer(prepared(), listing).empty());
   for (HostCard card{.run = 1}; card.name.size() <= kLongestName; card.name += 'x') {
     const Bytes carded = seal_request({.card = card, .aim_ns = 1}, host_keys());
     EXPECT_EQ(responder.sighting_in(carded).value().card, card);
-    const bool answered = !answer(lease(), carded).empty();
+    const bool answered = !answer(prepared(), carded).empty();
     EXPECT_TRUE(answered ? carded[kCardMarkAt] == 1 : card.name.size() > 32) << card.name;
   }
-  EXPECT_FALSE(answer(lease(), seal_request({.present = PresentTime{}}, host_keys())).empty());
+  EXPECT_FALSE(answer(prepared(), seal_request({.present = PresentTime{}}, host_keys())).empty());
 }
 
-TEST_F(Leasing, TheKernelTellsAnOldAgentAsTheServerDoes) {
+TEST_F(PreparedReply, TheKernelTellsAnOldAgentAsTheServerDoes) {
   for (unsigned parts = 0; parts < 64; ++parts) {
     for (const size_t name : {0, 1, 9}) {
       HostRequest asking{.host = parts & 1, .site = parts & 2};
@@ -174,8 +175,8 @@ TEST_F(Leasing, TheKernelTellsAnOldAgentAsTheServerDoes) {
   }
 }
 
-TEST_F(Leasing, AnAlteredRequestGetsNoReplyOrTheSameOne) {
-  const Lease held = lease();
+TEST_F(PreparedReply, AnAlteredRequestGetsNoReplyOrTheSameOne) {
+  const Prepared held = prepared();
   const Bytes reply = answer(held, request);
   for (size_t at = 0; at < request.size(); ++at) {
     Bytes altered = request;
@@ -186,8 +187,8 @@ TEST_F(Leasing, AnAlteredRequestGetsNoReplyOrTheSameOne) {
   EXPECT_TRUE(answer(held, reply).empty());
 }
 
-TEST_F(Leasing, AHostIgnoresAnyAlteredOrCutReply) {
-  const Bytes reply = answer(lease(), request, 60us);
+TEST_F(PreparedReply, AHostIgnoresAnyAlteredOrCutReply) {
+  const Bytes reply = answer(prepared(), request, 60us);
   EXPECT_EQ(open_reply(reply, host_keys()).value().nonce, 42);
   EXPECT_FALSE(open_reply(reply, host_keys(6)));
   for (size_t at = 0; at < reply.size(); ++at) {
@@ -198,27 +199,27 @@ TEST_F(Leasing, AHostIgnoresAnyAlteredOrCutReply) {
   }
 }
 
-TEST_F(Leasing, TakesBothKeysOfARotationAndNoOthers) {
+TEST_F(PreparedReply, TakesBothKeysOfARotationAndNoOthers) {
   const Key next{2, {4, 5, 6}};
   const HostKeys rotated{keys.cluster, 5, {derive_host_key(next, 5)}};
-  EXPECT_TRUE(answer(lease(), seal_request({}, rotated)).empty());
+  EXPECT_TRUE(answer(prepared(), seal_request({}, rotated)).empty());
   EXPECT_TRUE(
-      answer(lease(), seal_request({}, {keys.cluster, 5, {derive_host_key({}, 5)}})).empty());
-  EXPECT_TRUE(answer(lease(), seal_request({}, {10, 5, host_keys().ring})).empty());
-  EXPECT_TRUE(answer(lease(), seal_request({}, {keys.cluster, 6, host_keys().ring})).empty());
+      answer(prepared(), seal_request({}, {keys.cluster, 5, {derive_host_key({}, 5)}})).empty());
+  EXPECT_TRUE(answer(prepared(), seal_request({}, {10, 5, host_keys().ring})).empty());
+  EXPECT_TRUE(answer(prepared(), seal_request({}, {keys.cluster, 6, host_keys().ring})).empty());
   keys.host_master.push_back(next);
-  EXPECT_TRUE(open_reply(answer(lease(), seal_request({}, rotated)), rotated));
-  EXPECT_TRUE(open_reply(answer(lease(), request), host_keys()));
+  EXPECT_TRUE(open_reply(answer(prepared(), seal_request({}, rotated)), rotated));
+  EXPECT_TRUE(open_reply(answer(prepared(), request), host_keys()));
 }
 
 // A host checks with libsodium, so each reply that opens shows that three hashes agreed with it.
-TEST_F(Leasing, ItsSipHashIsLibsodiums) {
+TEST_F(PreparedReply, ItsSipHashIsLibsodiums) {
   Random random(2);
   for (int trial = 0; trial < 1000; ++trial) {
     for (uint8_t& byte : keys.host_master[0].secret) byte = random();
     const uint64_t id = random();
     const HostKeys host{keys.cluster, id, {derive_host_key(keys.host_master[0], id)}};
-    ASSERT_TRUE(open_reply(answer(lease(), seal_request({.nonce = random()}, host)), host));
+    ASSERT_TRUE(open_reply(answer(prepared(), seal_request({.nonce = random()}, host)), host));
   }
 }
 

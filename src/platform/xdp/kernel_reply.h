@@ -1,9 +1,9 @@
 #pragma once
 
-// Turns a request into its leased reply, in place. The kernel's program runs this as
+// Turns a request into its reply, in place. The kernel's program runs this as
 // C, where there is no libsodium. The tests run it as C++, and have a host open what it makes.
 
-#include "lease.h"
+#include "prepared.h"
 
 // NOLINTBEGIN(modernize-*, performance-enum-size, readability-implicit-bool-conversion)
 
@@ -78,8 +78,8 @@ SC_INLINE struct Tag sip_finish(struct Sip* s, __u64 words) {
 }
 
 // Whether it is a request to this cluster with a true pass. If so, `key` is the host's.
-SC_INLINE int has_pass(const struct Lease* lease, const __u8* request, struct Tag* key) {
-  const __u8* reply = (const __u8*)lease->reply;
+SC_INLINE int has_pass(const struct Prepared* prepared, const __u8* request, struct Tag* key) {
+  const __u8* reply = (const __u8*)prepared->reply;
   const Packed64* words = (const Packed64*)request;
   if (request[0] != reply[0] || request[kChannelAt] != kRequestChannel ||
       *(const Packed64*)(request + kClusterAt) != *(const Packed64*)(reply + kClusterAt) ||
@@ -87,8 +87,8 @@ SC_INLINE int has_pass(const struct Lease* lease, const __u8* request, struct Ta
     return 0;
   }
   const __u64 generation = *(const Packed32*)(request + kGenerationAt);
-  const struct LeasedKey* master = &lease->masters[0];
-  if (master->generation != generation) master = &lease->masters[1];
+  const struct KernelKey* master = &prepared->masters[0];
+  if (master->generation != generation) master = &prepared->masters[1];
   if (master->generation != generation) return 0;
   const struct Tag secret = {master->secret[0], master->secret[1]};
   struct Sip s = sip_start(secret);
@@ -126,40 +126,40 @@ SC_INLINE int is_of_old_agent(const __u8* request, const __u8* end) {
 }
 
 // As `HostRequest::takes_leases` and `HostReply::packed_resumes`.
-SC_INLINE int can_read_reply(const struct Lease* lease, const __u8* request) {
-  return request[kNonceAt] % 2 == 0 || ((const __u8*)lease->reply)[kResumesMarkAt] < 0x80;
+SC_INLINE int can_read_reply(const struct Prepared* prepared, const __u8* request) {
+  return request[kNonceAt] % 2 == 0 || ((const __u8*)prepared->reply)[kResumesMarkAt] < 0x80;
 }
 
-SC_INLINE int lease_covers(const struct Lease* lease, __u64 now_ns) {
-  return now_ns >= lease->after_ns && now_ns - lease->before_ns < kLeaseNs;
+SC_INLINE int is_fresh(const struct Prepared* prepared, __u64 now_ns) {
+  return now_ns >= prepared->after_ns && now_ns - prepared->before_ns < kPreparedNs;
 }
 
-// Bounds on the counter's advance from the lease's instant to `now_ns`: the least in the low half,
-// and the most in the high one. The spare nanoseconds cover each clock's rounding.
-SC_INLINE __u64 age_at(const struct Lease* lease, __u64 now_ns) {
+// Bounds on the counter's advance from the prepared reply's instant to `now_ns`: the least in the
+// low half, and the most in the high one. The spare nanoseconds cover each clock's rounding.
+SC_INLINE __u64 age_at(const struct Prepared* prepared, __u64 now_ns) {
   enum { kSpareNs = 4 };
-  const __u32 shorter = now_ns - lease->after_ns;
-  const __u32 longer = now_ns - lease->before_ns;
+  const __u32 shorter = now_ns - prepared->after_ns;
+  const __u32 longer = now_ns - prepared->before_ns;
   const __u32 least = shorter - shorter / (kSlewParts + 1);
   const __u64 most = longer + longer / (kSlewParts - 1) + kSpareNs;
   return (least > kSpareNs ? least - kSpareNs : 0) | most << 32;
 }
 
-// `packet` has kPacketWords. It arrived before `now_ns` was read, which the lease covers. Returns
-// whether it is now the reply; otherwise it is unchanged.
-SC_INLINE int reply_under(const struct Lease* lease, __u64 now_ns, __u8* packet) {
+// `packet` has kPacketWords. It arrived before `now_ns` was read, which the prepared reply covers.
+// Returns whether it is now the reply; otherwise it is unchanged.
+SC_INLINE int reply_under(const struct Prepared* prepared, __u64 now_ns, __u8* packet) {
   struct Tag key = {0, 0};
-  if (!can_read_reply(lease, packet) || !has_pass(lease, packet, &key)) return 0;
-  const __u8* reply = (const __u8*)lease->reply;
+  if (!can_read_reply(prepared, packet) || !has_pass(prepared, packet, &key)) return 0;
+  const __u8* reply = (const __u8*)prepared->reply;
   Packed64* words = (Packed64*)packet;
   packet[kChannelAt] = reply[kChannelAt];
 #pragma GCC unroll 44
-  for (int n = kAgeAt / 8 + 1; n < kMacWord; ++n) words[n] = lease->reply[n];
-  *(Packed64*)(packet + kAgeAt) = age_at(lease, now_ns);
+  for (int n = kAgeAt / 8 + 1; n < kMacWord; ++n) words[n] = prepared->reply[n];
+  *(Packed64*)(packet + kAgeAt) = age_at(prepared, now_ns);
 
   struct Sip s = sip_start(key);
   for (int n = 0; n < kMacCoversWords; ++n) sip_add(&s, words[n]);
-  for (int n = 0; n < kDigestWords; ++n) sip_add(&s, lease->digest[n]);
+  for (int n = 0; n < kDigestWords; ++n) sip_add(&s, prepared->digest[n]);
   const struct Tag mac = sip_finish(&s, kMacCoversWords + kDigestWords);
   words[kMacWord] = mac.low;
   words[kMacWord + 1] = mac.high;
