@@ -85,12 +85,35 @@ TEST(Slot, LeasedEdgesPassOnlyIntoALeasedSlotWhileTheyAreLive) {
     SlotChain chain;
     chain.advance(first, /*doubted=*/false, 0ns, {}, HeldLease{host.truth() + lasts});
     chain.advance(next, /*doubted=*/false, 0ns, {}, lease);
+    if (!lease) chain.hand_over(first.estimate.as_of + lasts);
+    EXPECT_EQ(chain.lease(), lease);
     return chain.slot().at(next.estimate.as_of) != DelayedSlot::of(next, {}).slot.estimate.span;
   };
   const HeldLease later{host.truth() + 2 * kLease};
   EXPECT_TRUE(passes(kLease, later));
   EXPECT_FALSE(passes(kLease, std::nullopt));
   EXPECT_FALSE(passes(kDelay / 2, later));
+}
+
+TEST(Slot, ALeasedOneStaysUntilTheBaseSpanGivesNoWiderReads) {
+  Abandoned host(1);
+  Slot slot = host.slot();
+  slot.estimate.span = slot.estimate.span.padded(1ms);
+  const ClusterTime expiry = host.truth() + kLease;
+  SlotChain chain;
+  chain.advance(slot, /*doubted=*/false, 0ns, {}, HeldLease{expiry});
+  slot.estimate.span = slot.estimate.span.padded(200us);
+  int syncs = 0;
+  for (; chain.lease() && syncs < 20; ++syncs) {
+    const auto [earliest, latest] = slot.estimate.span;
+    slot.estimate = {slot.estimate.as_of + 100ms, {earliest + 100ms, latest + 100ms}};
+    const Duration before = chain.slot().at(slot.estimate.as_of).half_width();
+    chain.advance(slot, /*doubted=*/false);
+    EXPECT_LE(chain.slot().at(slot.estimate.as_of).half_width(), before);
+    EXPECT_EQ(chain.lease().value_or(HeldLease{expiry, slot.estimate}),
+              (HeldLease{expiry, slot.estimate}));
+  }
+  EXPECT_NEAR(syncs, 8, 2);
 }
 
 TEST(Slot, IsRightOrRefusesAfterAnyJumpOfOneClock) {

@@ -179,18 +179,36 @@ DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last,
   return next;
 }
 
+// A slot of the base span must begin afresh, so its reads may be the wider ones for a while.
+bool SlotChain::outlasts_lease(const Slot& base, const std::optional<Trail>& trail) {
+  HeldLease& lease = lease_.value();
+  const auto old = aged_to(base, slot_);
+  if (!old || !serves_hosts(*old, lease.expiry) || intersect(*old, base.estimate.span).crossed())
+    return false;
+  const DelayedSlot fresh = DelayedSlot::of(base, {}, trail);
+  const LocalTime now = base.estimate.as_of;
+  const auto wider_at = [&](LocalTime at) { return width(fresh.at(at)) > width(slot_.at(at)); };
+  if (!wider_at(now) && !wider_at(now + kDelay)) return false;
+  slot_.slot.baseline = base.baseline;
+  lease.base = base.estimate;
+  lapses_ = now + (lease.expiry - kLeaseNotice - old->latest);
+  return true;
+}
+
 void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised,
                         const std::optional<Trail>& trail, const std::optional<HeldLease>& lease) {
   if (const Duration more = raised - std::exchange(raised_, raised); more > 0ns && slot_.held) {
     for (Span* span : {&slot_.slot.estimate.span, &slot_.estimate, &slot_.held->edges})
       span->latest += more;
   }
+  lapses_ = kNever;
+  if (lease_ && !lease && !doubted && outlasts_lease(undelayed, trail)) return;
   // Leased edges pass only into a leased slot, and only while they are live.
-  if (expiry_) {
+  if (lease_) {
     const auto old = aged_to(undelayed, slot_);
-    if (!lease || !old || !is_live(*old, *expiry_)) slot_ = {};
+    if (!lease || !old || !is_live(*old, lease_->expiry)) slot_ = {};
   }
-  expiry_ = lease ? std::optional{lease->expiry} : std::nullopt;
+  lease_ = lease;
   slot_ = DelayedSlot::of(undelayed, doubted ? DelayedSlot{} : slot_, trail);
   for (size_t n = 0; n < kSides.size(); ++n)
     handovers_.at(n) = slot_.held ? handover_of(kSides.at(n), slot_, *slot_.held) : kNever;
@@ -198,6 +216,10 @@ void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised,
 
 bool SlotChain::hand_over(LocalTime now) {
   if (now < next_handover() || !slot_.held) return false;
+  if (now >= lapses_) {
+    advance(slot_.with_base(lease_.value().base.value()).undelayed(), /*doubted=*/true, raised_);
+    return true;
+  }
   for (size_t n = 0; n < kSides.size(); ++n) {
     if (now < handovers_.at(n)) continue;
     const Side& side = kSides.at(n);

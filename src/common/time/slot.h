@@ -81,9 +81,7 @@ class SlotChain {
  public:
   SlotChain() = default;
   explicit SlotChain(const DelayedSlot& left, const std::optional<HeldLease>& lease = {})
-      : slot_(left) {
-    if (lease) expiry_ = lease->expiry;
-  }
+      : slot_(left), lease_(lease) {}
 
   // `doubted`: the agent has found its own clocks in doubt since the last one.
   // `raised`: the sum of what it has added to the upper edge for steps of the wall clock. Readers
@@ -91,18 +89,24 @@ class SlotChain {
   void advance(const Slot& undelayed, bool doubted, Duration raised = 0ns,
                const std::optional<Trail>& trail = {}, const std::optional<HeldLease>& lease = {});
   const DelayedSlot& slot() const { return slot_; }
+  // Of that slot. It may outlast the agent's, until a slot of the base span gives no wider reads.
+  const std::optional<HeldLease>& lease() const { return lease_; }
 
   // A slot has room for one narrowing edge on each side. If a sync comes early, the old edge is
-  // still the better one for a while, and stays. This is when the new one overtakes it, or kNever.
-  LocalTime next_handover() const { return std::min(handovers_[0], handovers_[1]); }
+  // still the better one for a while, and stays. This is when the new one overtakes it, or when a
+  // lease lapses that the agent no longer holds, or kNever.
+  LocalTime next_handover() const { return std::min({handovers_[0], handovers_[1], lapses_}); }
   // Puts in the edges that are due. True if the slot has changed, and must be published again.
   bool hand_over(LocalTime now);
 
  private:
+  bool outlasts_lease(const Slot& base, const std::optional<Trail>& trail);
+
   DelayedSlot slot_;
   std::array<LocalTime, 2> handovers_{kNever, kNever};  // of the lower edge and the upper
   Duration raised_{};
-  std::optional<ClusterTime> expiry_;  // if the slot is leased
+  std::optional<HeldLease> lease_;
+  LocalTime lapses_ = kNever;
 };
 
 enum class Refusal : uint8_t {
