@@ -1,8 +1,10 @@
 // The commands that run on a host.
 
+#include "reader/host.h"
 #include "checks.h"
 #include "common/base/version.h"
 #include "platform/clock/software_clocks.h"
+#include "protocol/agent/report.h"
 #include "support/http_client.h"
 
 namespace sc::test {
@@ -120,6 +122,25 @@ TEST(Host, EveryCommandKnowsSitesAndRegions) {
         http_get(cluster.node("s1").at("status_page").get<std::string>() + "metrics").body,
         testing::ContainsRegex("scope_half_width_seconds.[^}]*kind=.site.,scope=.a"));
   }));
+}
+
+TEST(Host, ALeasedScopeIsExplained) {
+  const TempFolder folder;
+  const std::string page = folder / "page";
+  Host host(page);
+  host.move_to("", "east");
+  host.page().write_notes(encode(AgentNotes{.report = {.state = AgentState::coasting}}));
+  const Slot slot = host.sync(100us);
+  const Estimate base{slot.estimate.as_of, slot.estimate.span.padded(30ms)};
+  host.terms[Scope::site].lease = {slot.estimate.span.latest + 5min, base};
+  host.publish(slot);
+  const auto why = spanclock({"why", "--json", "--scope", "site", "--page", page}).json();
+  EXPECT_GT(why.at("lease").at("base_half_width_ns"), Duration{30ms}.count());
+  EXPECT_EQ(ask("why", page).at("lease"), nullptr);
+  EXPECT_THAT(spanclock({"why", "--scope", "site", "--page", page}).out,
+              testing::HasSubstr("this site steers by itself"));
+  EXPECT_TRUE(ended(spanclock({"metrics", "--page", page}), 0,
+                    R"(spanclock_host_scope_leased{kind="site",scope="east"} 1)"));
 }
 
 TEST(Host, ThePagesAgeIsKnownInAContainerWithABootIdOfItsOwn) {

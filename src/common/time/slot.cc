@@ -188,7 +188,9 @@ bool SlotChain::outlasts_lease(const Slot& base, const std::optional<Trail>& tra
   const DelayedSlot fresh = DelayedSlot::of(base, {}, trail);
   const LocalTime now = base.estimate.as_of;
   const auto wider_at = [&](LocalTime at) { return width(fresh.at(at)) > width(slot_.at(at)); };
-  if (!wider_at(now) && !wider_at(now + kDelay)) return false;
+  // An estimate that was already there is from some time ago, and so shows nothing of present
+  // reads.
+  if (lease.base != base.estimate && !wider_at(now) && !wider_at(now + kDelay)) return false;
   slot_.slot.baseline = base.baseline;
   lease.base = base.estimate;
   lapses_ = now + (lease.expiry - kLeaseNotice - old->latest);
@@ -237,7 +239,8 @@ Slot DelayedSlot::undelayed() const {
 }
 
 // From kLater on, reads widen steadily, so a width stands for an age. Whatever else raises a read's
-// upper edge widens it far more than age does.
+// upper edge widens it far more than age does. The limit is never the era's own, so an agent of
+// 0.6.0 that takes over the page leaves this slot alone.
 DelayedSlot DelayedSlot::until(ClusterTime expiry) const {
   const LocalTime later = slot.estimate.as_of + kLater;
   const ClusterTime latest =
@@ -249,7 +252,8 @@ DelayedSlot DelayedSlot::until(ClusterTime expiry) const {
   if (room < 0ns) return limited;
   const LocalTime last = later + room - (slot.per_tick.most(room) - room);
   const Duration width = intersect(at(last), offered_at(last)).half_width();
-  limited.slot.era.refuse = std::clamp(width + kReadMargin - kRounding, 0ns, slot.era.refuse);
+  limited.slot.era.refuse =
+      std::max(std::min(width + kReadMargin, slot.era.refuse) - kRounding, 0ns);
   return limited;
 }
 
