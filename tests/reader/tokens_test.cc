@@ -1,7 +1,6 @@
 // Tokens, their conversion between scopes, and fake clocks with scopes.
 
 #include "fixture.h"
-#include "library/reader/conversion.h"
 
 namespace sc::test {
 namespace {
@@ -204,10 +203,11 @@ TEST_F(TokensOnAPage, EachScopesStampIsConvertedIntoEveryOtherByAFreshHandle) {
 TEST_F(TokensOnAPage, NoStampIsConvertedBetweenScopesInDifferentEras) {
   const spanclk::Clock cluster(page);
   const spanclk::Clock site(page, "site");
-  const Slot slot = host.sync(1ms);
-  Slot later = slot;
+  Slot later = host.sync(1ms);
+  Slot slot = later;
+  slot.estimate.span = {slot.estimate.span.earliest + 2h, slot.estimate.span.latest + 2h};
   ++later.era.id;
-  host.publish(PerScope<Slot>{{later, slot, slot}});
+  host.publish(PerScope<Slot>{{later, Slot{}, slot}});
   EXPECT_EQ(error_converting(site, cluster.next_token().text), SPANCLOCK_ERR_NO_CONVERSION);
   EXPECT_EQ(error_converting(cluster, site.next_token().text), SPANCLOCK_ERR_NO_CONVERSION);
 }
@@ -227,18 +227,23 @@ TEST_F(TokensOnAPage, NoStampIsConvertedAcrossAResumeOfEitherScope) {
   EXPECT_EQ(error_converting(cluster, site.next_token().text), SPANCLOCK_OK);
 }
 
-TEST(Conversion, ALeasedSpanReachesNoFurtherThanItsExpiry) {
-  const ClusterTime now{kEpoch};
-  const ScopeNow base{.span = {now, now}, .era = kEra};
-  ScopeNow leased = base;
-  leased.expiry = now + 1s;
-  const auto converts = [&](Duration ahead, const ScopeNow& from, const ScopeNow& to) {
-    return convert({now + ahead, {.era = kEra.id}}, from, to).has_value();
+TEST_F(TokensOnAPage, ALeasedSpanReachesNoFurtherThanItsExpiry) {
+  const Era lenient{1, 100, 150, 10min};
+  host.sync(1ms, 1ms, lenient);
+  const spanclk::Clock cluster(page);
+  const spanclk::Clock site(page, "site");
+  const auto error_ahead = [](const spanclk::Clock& from, const spanclk::Clock& to, Duration by) {
+    const spanclk::Token now = from.next_token();
+    const int64_t time = (now.id.time + by).time_since_epoch().count();
+    return error_converting(
+        to, fmt::format("{}{:016x}", now.text.substr(0, now.text.size() - 16), time));
   };
-  EXPECT_TRUE(converts(900ms, leased, leased));
-  EXPECT_TRUE(converts(2s, base, base));
-  EXPECT_FALSE(converts(2s, leased, base));
-  EXPECT_FALSE(converts(2s, base, leased));
+  EXPECT_EQ(error_ahead(site, cluster, 10min), SPANCLOCK_OK);
+  host.terms[Scope::site].lease = {true_time() + 2h + 9min};
+  host.sync(1ms, 1ms, lenient);
+  EXPECT_EQ(error_ahead(site, cluster, 1min), SPANCLOCK_OK);
+  EXPECT_EQ(error_ahead(site, cluster, 10min), SPANCLOCK_ERR_NO_CONVERSION);
+  EXPECT_EQ(error_ahead(cluster, site, 10min), SPANCLOCK_ERR_NO_CONVERSION);
 }
 
 TEST_F(TokensOnAPage, ARefusedScopeOrANewEraEndsConversions) {
