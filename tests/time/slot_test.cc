@@ -95,6 +95,24 @@ TEST(Slot, LeasedEdgesPassOnlyIntoALeasedSlotWhileTheyAreLive) {
   EXPECT_FALSE(passes(kDelay / 2, later));
 }
 
+TEST(Slot, ALeaseThatGainedNothingEndsWithNoJump) {
+  Abandoned host(1);
+  Slot slot = host.slot();
+  const ClusterTime expiry = host.truth() + kLease;
+  SlotChain chain;
+  chain.advance(slot, /*doubted=*/false);
+  for (Duration passed{}; passed < kLease; passed += 200ms) {
+    const LocalTime now = slot.estimate.as_of + 200ms;
+    slot.estimate = {now, slot.estimate.at(now, kEra.rates())};
+    const Duration before = chain.slot().at(now).half_width();
+    const bool leased = serves_hosts(slot.estimate.span, expiry);
+    chain.advance(slot, /*doubted=*/false, 0ns, {},
+                  leased ? std::optional{HeldLease{expiry, slot.estimate}} : std::nullopt);
+    EXPECT_LE(chain.slot().at(now).half_width(), before + 10ns);
+  }
+  EXPECT_FALSE(chain.lease());
+}
+
 TEST(Slot, ALeasedOneStaysUntilTheBaseSpanGivesNoWiderReads) {
   Abandoned host(1);
   Slot slot = host.slot();
@@ -113,7 +131,8 @@ TEST(Slot, ALeasedOneStaysUntilTheBaseSpanGivesNoWiderReads) {
     EXPECT_EQ(chain.lease().value_or(HeldLease{expiry, slot.estimate}),
               (HeldLease{expiry, slot.estimate}));
   }
-  EXPECT_NEAR(syncs, 8, 2);
+  EXPECT_GT(syncs, 4);
+  EXPECT_FALSE(chain.lease());
 }
 
 TEST(Slot, IsRightOrRefusesAfterAnyJumpOfOneClock) {

@@ -30,6 +30,12 @@ std::optional<Span> aged_to(const Slot& next, const DelayedSlot& last) {
   return SlotSpans(last.estimate, next.per_tick, {}, since, since).own;
 }
 
+void raise_upper_edges(DelayedSlot& slot, Duration by) {
+  if (by <= 0ns || !slot.held) return;
+  for (Span* span : {&slot.slot.estimate.span, &slot.estimate, &slot.held->edges})
+    span->latest += by;
+}
+
 // The lower edge or the upper one.
 struct Side {
   int inward = 0;
@@ -179,39 +185,53 @@ DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last,
   return next;
 }
 
-// A slot of the base span must begin afresh, so its reads may be the wider ones for a while.
-bool SlotChain::outlasts_lease(const Slot& base, const std::optional<Trail>& trail) {
+// A slot of the base span can take no edge from the leased one, so its reads may be the wider for a
+// while.
+bool SlotChain::outlasts_lease(const DelayedSlot& base) {
   HeldLease& lease = lease_.value();
-  const auto old = aged_to(base, slot_);
-  if (!old || !serves_hosts(*old, lease.expiry) || intersect(*old, base.estimate.span).crossed())
+  const Slot plain = base.undelayed();
+  const auto old = aged_to(plain, slot_);
+  if (!old || !serves_hosts(*old, lease.expiry) || intersect(*old, base.estimate).crossed())
     return false;
-  const DelayedSlot fresh = DelayedSlot::of(base, {}, trail);
-  const LocalTime now = base.estimate.as_of;
-  const auto wider_at = [&](LocalTime at) { return width(fresh.at(at)) > width(slot_.at(at)); };
-  // An estimate that was already there is from some time ago, and so shows nothing of present
-  // reads.
-  if (lease.base != base.estimate && !wider_at(now) && !wider_at(now + kDelay)) return false;
-  slot_.slot.baseline = base.baseline;
-  lease.base = base.estimate;
+  const LocalTime now = plain.estimate.as_of;
+  const auto wider_at = [&](LocalTime at) { return width(base.at(at)) > width(slot_.at(at)); };
+  // An estimate that was already there is from some time ago, and shows nothing of present reads.
+  if (lease.base != plain.estimate && !wider_at(now) && !wider_at(now + kDelay)) return false;
+  slot_.slot.baseline = plain.baseline;
+  lease.base = plain.estimate;
+  base_ = std::make_shared<const DelayedSlot>(base);
   lapses_ = now + (lease.expiry - kLeaseNotice - old->latest);
   return true;
 }
 
 void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised,
                         const std::optional<Trail>& trail, const std::optional<HeldLease>& lease) {
-  if (const Duration more = raised - std::exchange(raised_, raised); more > 0ns && slot_.held) {
-    for (Span* span : {&slot_.slot.estimate.span, &slot_.estimate, &slot_.held->edges})
-      span->latest += more;
-  }
+  const Duration more = raised - std::exchange(raised_, raised);
+  raise_upper_edges(slot_, more);
   lapses_ = kNever;
-  if (lease_ && !lease && !doubted && outlasts_lease(undelayed, trail)) return;
-  // Leased edges pass only into a leased slot, and only while they are live.
-  if (lease_) {
+  if (doubted) slot_ = {};
+  if (lease_ || lease) {
+    DelayedSlot last_base = lease_ ? DelayedSlot{} : slot_;
+    if (const auto kept = std::exchange(base_, nullptr); kept && !doubted) {
+      last_base = *kept;
+      raise_upper_edges(last_base, more);
+    }
+    if (!lease && outlasts_lease(DelayedSlot::of(undelayed, last_base, trail))) return;
+    if (lease && lease->base) {
+      Slot base = undelayed;
+      base.estimate = *lease->base;
+      base_ = std::make_shared<const DelayedSlot>(DelayedSlot::of(base, last_base));
+    }
+    // Leased edges pass only into a leased slot, and only while they are live.
     const auto old = aged_to(undelayed, slot_);
-    if (!lease || !old || !is_live(*old, lease_->expiry)) slot_ = {};
+    if (lease_ && (!lease || !old || !is_live(*old, lease_->expiry))) slot_ = last_base;
+    lease_ = lease;
   }
-  lease_ = lease;
-  slot_ = DelayedSlot::of(undelayed, doubted ? DelayedSlot{} : slot_, trail);
+  slot_ = DelayedSlot::of(undelayed, slot_, trail);
+  plan_handovers();
+}
+
+void SlotChain::plan_handovers() {
   for (size_t n = 0; n < kSides.size(); ++n)
     handovers_.at(n) = slot_.held ? handover_of(kSides.at(n), slot_, *slot_.held) : kNever;
 }
@@ -219,7 +239,10 @@ void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised,
 bool SlotChain::hand_over(LocalTime now) {
   if (now < next_handover() || !slot_.held) return false;
   if (now >= lapses_) {
-    advance(slot_.with_base(lease_.value().base.value()).undelayed(), /*doubted=*/true, raised_);
+    slot_ = *std::exchange(base_, nullptr);
+    lease_.reset();
+    lapses_ = kNever;
+    plan_handovers();
     return true;
   }
   for (size_t n = 0; n < kSides.size(); ++n) {

@@ -4,6 +4,7 @@
 // The library and the simulator both read through it.
 
 #include <array>
+#include <memory>
 #include <optional>
 
 #include "common/time/delay.h"
@@ -100,12 +101,14 @@ class SlotChain {
   bool hand_over(LocalTime now);
 
  private:
-  bool outlasts_lease(const Slot& base, const std::optional<Trail>& trail);
+  bool outlasts_lease(const DelayedSlot& base);
+  void plan_handovers();
 
   DelayedSlot slot_;
   std::array<LocalTime, 2> handovers_{kNever, kNever};  // of the lower edge and the upper
   Duration raised_{};
   std::optional<HeldLease> lease_;
+  std::shared_ptr<const DelayedSlot> base_;  // the chain of base spans goes on during a lease
   LocalTime lapses_ = kNever;
 };
 
