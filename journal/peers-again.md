@@ -50,3 +50,13 @@ the abstract of a talk on Firefly, and Clockwork's own site. Two gaps that it fo
 which led to [own scopes](own-scopes-on-paper.md). SPTP and Firefly choose among paths, as servers now do with [several source ports](several-source-ports.md).
 
 TiDB once had an allocator of stamps for each site, and deleted it, after reports of failovers of a minute and of an outage on turning it off.
+
+## Spanner Omni, hybrid logical clocks and oracles
+
+The comparison said that TrueTime can't be installed, which Spanner Omni makes false. A model read these in excerpt, and we ran none of them:
+
+- docs.cloud.google.com/spanner-omni: true-time-external-consistency, system-requirements and deployment-configuration
+- pkg.go.dev/github.com/cockroachdb/cockroachdb-parser@v0.25.2/pkg/util/hlc, and `pkg/util/hlc/hlc.go` of cockroachdb/cockroach
+- docs.pingcap.com/tidb/v8.3/tso
+
+The costs of an oracle follow from its design, and are not measured.
