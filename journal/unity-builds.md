@@ -20,7 +20,8 @@ CPU seconds of a cold build, on 32 busy cores:
 | all | 17,060 | 8,350 |
 
 Each was measured once. Only the first row compares the same sources on one day. The others' first column is from the first whole run, when the tree was smaller.
-The ASan and planted builds were measured with the first rule below, and include building two targets again. The gain is 4.5 minutes of 32 cores.
+The ASan and planted builds were measured with the first rule below, and include building two targets again. That is a gain of 4.5 minutes of 32 cores.
+In a run of CI an hour later, with leases added and a load of 50 to 130, the ASan build took 3,290 and the UBSan build 1,120. So on such a machine the gain may be nearer 3 minutes. No whole run has been timed yet.
 
 Forty-five scenarios gave the same digests in the release build, the planted build by GCC and the ASan build by clang.
 
