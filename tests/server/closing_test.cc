@@ -12,9 +12,7 @@ class Closing : public testing::Test {
  protected:
   Duration left() const { return left_to_close(old, permit); }
 
-  OldLeases old{.floor = {.era = kEra, .saved_horizon = kNow - 1h},
-                .cluster = {kNow, kNow},
-                .wall = kNow};
+  OldLeases old{.floor = kNow - 1h, .cluster = {kNow, kNow}};
   Permit permit{.era = kEra, .near_at = kNow};
 };
 
@@ -34,17 +32,17 @@ TEST_F(Closing, TakesHalfAMillisecondMoreForEachSecondUnseen) {
 TEST_F(Closing, InANewEraTheClustersTimeMustPassTheFloor) {
   permit.near_at.reset();
   old.counted = 1h;
-  old.floor.saved_horizon = kNow + 30s;
-  EXPECT_GE(left(), 30s + kLease);
+  old.floor = kNow + 30s;
+  EXPECT_GT(left(), 30s);
   permit.past = Past::dated;
   EXPECT_EQ(left(), 0ns);
 }
 
-TEST_F(Closing, InANewEraALeadOverTheClustersTimeIsWaitedOut) {
+TEST_F(Closing, ALeadThatTheNewEraHasLostIsWaitedOut) {
   permit.near_at.reset();
-  old.floor.lead = 5min;
+  permit.setback = 5min;
   EXPECT_GE(left(), 5min + kLease);
-  old.wall = kNow - 5min;
+  permit.past = Past::dated;
   EXPECT_LT(left(), 12s);
 }
 

@@ -176,6 +176,7 @@ TEST_F(Leases, ALapsedSpanFromBeforeAResumeNeverServes) {
 
 TEST_F(Leases, AScopeFromAnEarlierEraIsClosedBeforeItsBirthAndItsVotersForget) {
   ASSERT_TRUE(round(0s, with_base(0s, 0ms, 1ms), std::nullopt));
+  take_over();
   Duration at = 0s;
   for (; !claimant->closed(); at += 1s) {
     ASSERT_LT(at, 100s);
@@ -188,6 +189,23 @@ TEST_F(Leases, AScopeFromAnEarlierEraIsClosedBeforeItsBirthAndItsVotersForget) {
   take_over();
   claimant->on_probe();
   EXPECT_TRUE(claimant->to_go_on(era.id, electorate.all()).value().blind);
+}
+
+TEST_F(Leases, AFramesFloorCoversItsLease) {
+  ASSERT_TRUE(round(0s, with_base(0s, 0ms, 1ms), std::nullopt));
+  EXPECT_GE(claimant->claim_for(id(1)).floor.saved_horizon, told_to_first().leased.at(0).expiry);
+}
+
+TEST_F(Leases, ATimeThatIsStillSteeredGoesOnIntoANewEraByLeasedPins) {
+  ASSERT_TRUE(round(0s, with_base(0s, 100ms, 1ms), std::nullopt));
+  Permit unborn = permit(1s);
+  ++unborn.era.id;
+  unborn.unborn = true;
+  unborn.past = Past::leased;
+  ASSERT_TRUE(round(1s, replies(1s), unborn));
+  EXPECT_EQ(last.era, unborn.era);
+  EXPECT_TRUE(told_to_first().pins.empty());
+  EXPECT_GT(told_to_first().leased.at(0).pin.span.earliest, kZero + 1s + 98ms);
 }
 
 TEST(Join, OfAnUpgradedGenerationHasNoKeyThatRelease060Knows) {

@@ -33,9 +33,9 @@ struct ScopeSteering {
   Duration creditable{};           // as in ServerStatus
 
   void fields(auto& visit) {
-    auto tied = retired<bool>();
     visit(key, generation, steerer, era, sure, steered, ticket, silent, wait, word_pending, refusal,
-          ticket_spent, changing, lacks_old_voters, lacks_sure_voters, tied, creditable, later());
+          ticket_spent, changing, lacks_old_voters, lacks_sure_voters, retired<bool>(), creditable,
+          later());
   }
 };
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "protocol/cluster/scope_table.h"
+#include "protocol/recovery/word.h"
 
 namespace sc {
 
@@ -17,8 +18,7 @@ struct ScopeWord {
   bool old_voters_down = false;      // those that don't answer the steerer: rule 6
 
   void fields(auto& visit) {
-    auto word = retired<uint8_t>();
-    visit(key, ticket, word, down_for, voters_unchanged, old_voters_down, later());
+    visit(key, ticket, retired<Word>(), down_for, voters_unchanged, old_voters_down, later());
   }
   bool valid() const {
     return down_for.value_or(0ns) >= 0ns && down_for.value_or(0ns) < kLargestDuration / 8;

@@ -128,6 +128,31 @@ void give_births(const std::vector<ProbeReply>& replies, const Roster& roster, F
   }
 }
 
+std::optional<TetherRequest> birth_around_leases(ScopeKey key, const ScopeReports& reports,
+                                                 const Permit& permit, const Roster& roster) {
+  Birth birth{.continues = true};
+  Witnesses anchors;
+  for (size_t n = 0; n < reports.replies().size(); ++n) {
+    const ProbeReply& reply = reports.replies()[n];
+    const Report& report = reply.report;
+    const auto leased = reply.leased.span();
+    const auto cluster = span_under(permit, reports.spans_of(n), kClusterKey);
+    if (!cluster || !leased || reply.era != permit.era || !is_live(*leased, reply.expiry) ||
+        leased->crossed() || anchors.count_in(report.site) == kFewestAnchorsPerSite)
+      continue;
+    const Span pin = widened(*leased, within(*cluster, permit.offset, permit));
+    birth.pins.push_back({.anchor = report.anchor, .at = report.at, .span = pin});
+    birth.horizon = std::max(birth.horizon, leased->latest);
+    anchors.add(report.site, report.anchor, roster);
+  }
+  if (!anchors.enough()) return std::nullopt;
+  return TetherRequest{.key = key,
+                       .era = permit.era.id,
+                       .wider = kClusterKey,
+                       .grant = permit.offset,
+                       .birth = std::move(birth)};
+}
+
 std::optional<TetherRequest> birth_of(ScopeKey key, const ScopeReports& reports,
                                       const Permit& permit,
                                       const std::shared_ptr<const Roster>& roster,

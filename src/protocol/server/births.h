@@ -28,4 +28,8 @@ std::optional<TetherRequest> birth_of(ScopeKey key, const ScopeReports& reports,
                                       const std::shared_ptr<const Roster>& roster,
                                       const FirstFrame& make);
 
+// For a scope whose time has gone on into the era by leased pins: base pins that hold all of that.
+std::optional<TetherRequest> birth_around_leases(ScopeKey key, const ScopeReports& reports,
+                                                 const Permit& permit, const Roster& roster);
+
 }  // namespace sc

@@ -16,10 +16,10 @@ Duration left_to_close(const OldLeases& old, const Permit& permit) {
   Duration by_floor{};
   if (permit.near_at) {
     lead += parted(rates.real_per_cluster.most(old.cluster.latest - *permit.near_at), rates);
-  } else if (old.floor.era.id != 0) {
+  } else if (past != Past::dated) {
     // The cluster's time may have begun anew since, so only disks and wall clocks relate the two.
-    lead += std::max(old.wall + old.floor.lead - now, 0ns);
-    if (past != Past::dated) by_floor = old.floor.saved_horizon + kLease + scopes_spread(era) - now;
+    lead += permit.setback;
+    by_floor = old.floor + scopes_spread(era) - now;
   }
   Duration reads_last = old.endless ? beyond_reads(era, now) - now + kLongestHold : kLease;
   if (past != Past::leased) reads_last = 0ns;

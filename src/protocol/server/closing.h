@@ -13,9 +13,8 @@ namespace sc {
 // What a steerer knows of the leased pins that it or any rival may have made.
 struct OldLeases {
   Duration counted{};  // by a sound counter, since after the last of them
-  ScopeFloor floor;    // the voters'
+  ClusterTime floor;   // above their expiries, as far as the voters' memories or disks show
   Span cluster;        // its time now, by a sound anchor
-  ClusterTime wall;    // the voters' usual wall clock
   // Spans that release 0.6.0 gave at feature level 4 may still be read. Those have no expiry.
   bool endless = false;
 };

@@ -21,8 +21,7 @@ struct Leasing {
     if (endless) return pin;
     const auto found = permitted.find(anchor);
     if (found == permitted.end()) return std::nullopt;
-    return Span{std::min(pin.earliest, found->second.highest_earliest),
-                std::max(pin.latest, found->second.lowest_latest)};
+    return widened(pin, found->second);
   }
   bool leases_any(const Frame& frame) const {
     return std::ranges::any_of(frame.timelines.front().rows, [&](const Row& row) {

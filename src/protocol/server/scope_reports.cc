@@ -33,10 +33,11 @@ ScopeReports::ScopeReports(ScopeKey key, std::vector<ProbeReply> replies, const 
   }
 }
 
-Era ScopeReports::era() const {
+Era ScopeReports::era(bool own) const {
   Era era;
   for (const ProbeReply& reply : replies_) {
-    if (reply.era.id > era.id && (reply.report.times.cluster().span() || reply.leased.span()))
+    if (reply.era.id > era.id && (own || reply.era.id == reply.wider_eras.cluster()) &&
+        (reply.report.times.cluster().span() || reply.leased.span()))
       era = reply.era;
   }
   return era;
@@ -68,10 +69,8 @@ void ScopeReports::aim(std::map<ServerId, Duration>& leads) {
   }
 }
 
-bool ScopeReports::renumber(const Era& own, const Era& cluster) {
-  Era renumbered = own;
-  renumbered.id = cluster.id;
-  if (own == cluster || renumbered != cluster) return false;
+void ScopeReports::renumber(const Era& own, const Era& cluster) {
+  if (own == cluster || !differ_only_by_id(own, cluster)) return;
   for (size_t n = 0; n < replies_.size(); ++n) {
     ProbeReply& reply = replies_[n];
     if (reply.era != own) continue;
@@ -80,7 +79,6 @@ bool ScopeReports::renumber(const Era& own, const Era& cluster) {
     const bool readable = (base && base->readable()) || (leased && is_live(*leased, reply.expiry));
     reply.era = readable ? cluster : Era{};
   }
-  return true;
 }
 
 }  // namespace sc

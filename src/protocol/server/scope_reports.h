@@ -25,6 +25,11 @@ struct ScopeSpan {
 // Of one instant.
 using ScopeSpans = PerScope<std::optional<ScopeSpan>>;
 
+inline bool differ_only_by_id(Era one, const Era& other) {
+  one.id = other.id;
+  return one == other;
+}
+
 class ScopeReports {
  public:
   ScopeReports(ScopeKey key, std::vector<ProbeReply> replies, const Settings& settings);
@@ -32,8 +37,9 @@ class ScopeReports {
   // These have base spans only.
   const std::vector<ProbeReply>& replies() const { return replies_; }
   const ScopeSpans& spans_of(size_t reply) const { return spans_[reply]; }
-  // The newest in which an anchor has a span of this scope. Id 0: none.
-  Era era() const;
+  // The newest in which an anchor has a span of this scope; id 0: none. Unless the scope may have
+  // its `own`, that must be the anchor's era of the cluster too.
+  Era era(bool own) const;
   // The replies with their leased spans too: those that are live, and those that have lapsed but
   // expired after `unbroken_since`, if that is known.
   std::vector<ProbeReply> with_leases(std::optional<ClusterTime> unbroken_since) const;
@@ -53,9 +59,9 @@ class ScopeReports {
   // Has the scope lean toward the narrowest wider scope that is steered and near. `leads` keeps
   // that one's lead over each anchor's wall clock, for when there is none.
   void aim(std::map<ServerId, Duration>& leads);
-  // Takes the spans that can be read in an era of the scope's own for spans of the cluster's. False
-  // if the two differ in more than their numbers, or not at all.
-  bool renumber(const Era& own, const Era& cluster);
+  // Takes the spans that can be read in an era of the scope's own for spans of the cluster's,
+  // unless the two differ in more than their numbers.
+  void renumber(const Era& own, const Era& cluster);
 
  private:
   ScopeKey key_;

@@ -145,8 +145,9 @@ struct Birth {
   ClusterTime horizon;
   Duration hold{};
   std::vector<FirstPin> pins;
+  bool continues = false;  // they only hold a time that goes on by leased pins
 
-  void fields(auto& visit) { visit(horizon, hold, pins); }
+  void fields(auto& visit) { visit(horizon, hold, pins, continues); }
   bool valid() const { return plausible(horizon) && hold >= 0ns && hold <= kLongestHold; }
 };
 
@@ -154,19 +155,23 @@ struct Birth {
 enum class Past : uint8_t {
   leased,
   ended,  // an operator has vouched that none can be read
-  dated,  // and that the wall clocks are right
+  dated,  // and that the date is above all that was read
 };
 
 struct ListedScope {
   ScopeKey key;
   std::optional<Tether> tether;
   std::optional<Birth> birth;  // for a while after it
-  std::optional<Past> past;    // until its birth, if it is older than the era
+  Duration setback{};  // by which this era's lead over the wall clocks is less than the last one's
+  std::optional<Past> past;  // until its birth, if it is older than the era
   // At or after this time of the cluster, the scope's lay within `scopes_spread` of that.
   std::optional<ClusterTime> near_at;
 
-  void fields(auto& visit) { visit(key, tether, birth, later(past, near_at)); }
-  bool valid() const { return past <= Past::dated && plausible(near_at.value_or(ClusterTime{})); }
+  void fields(auto& visit) { visit(key, tether, birth, later(past, near_at, setback)); }
+  bool valid() const {
+    return setback >= 0ns && setback < kLargestDuration / 8 && past <= Past::dated &&
+           plausible(near_at.value_or(ClusterTime{}));
+  }
 };
 
 // What a frame of the cluster allows the steerers of sites and regions. See permits.h.

@@ -91,6 +91,7 @@ void follow_roster(const Roster& roster, Frame& next) {
     if (!present.contains(scope.key))
       scope = {.key = scope.key,
                .tether = keeps_tethers ? scope.tether : std::nullopt,
+               .setback = scope.setback,
                .past = scope.past,
                .near_at = scope.near_at};
     // A site that has moved to another region has no span of the last.
@@ -122,17 +123,20 @@ Permit permit_in(const Frame& frame, ScopeKey key) {
                 .birth = listed.birth,
                 .unborn = found != nullptr ? listed.past.has_value() : frame.has_every_scope,
                 .past = listed.past,
-                .near_at = listed.near_at};
+                .near_at = listed.near_at,
+                .setback = listed.setback};
 }
 
-void list_old_scopes(Past past, const Roster& roster, const ScopeTable& table, Frame& first) {
+void list_old_scopes(Past past, Duration setback, const Roster& roster, const ScopeTable& table,
+                     Frame& first) {
   std::set<ScopeKey> keys = scopes_in(roster);
   for (const ScopeEntry& entry : table.entries) keys.insert(entry.key);
   if (keys.size() > kMostListedScopes) {
     first.has_every_scope = false;
     return;
   }
-  for (const ScopeKey key : keys) first.permits->scopes.push_back({.key = key, .past = past});
+  for (const ScopeKey key : keys)
+    first.permits->scopes.push_back({.key = key, .setback = setback, .past = past});
 }
 
 void take_birth(const TetherRequest& request, Frame& next) {

@@ -28,8 +28,9 @@ struct Permit {
   std::optional<Tether> tether;
   std::optional<Birth> birth;  // for a while after it. It is too large to pass on
   bool unborn = false;       // it permits no pin, but the scope may offer its first to the cluster
-  std::optional<Past> past;  // these two as in ListedScope
+  std::optional<Past> past;  // these three as in ListedScope
   std::optional<ClusterTime> near_at;
+  Duration setback{};
 
   // It serves for a report whose span of the cluster's time ends by then.
   ClusterTime expiry() const { return mark + permit_length(era); }
@@ -40,12 +41,12 @@ struct Permit {
   }
 
   void fields(auto& visit) {
-    visit(era, mark, hold, offset, padding, tether, unborn, later(past, near_at));
+    visit(era, mark, hold, offset, padding, tether, unborn, later(past, near_at, setback));
   }
   bool valid() const {
     return plausible(mark) && hold >= 0ns && hold <= kLongestHold && offset >= 0ns &&
-           padding >= offset && padding < 24h && past <= Past::dated &&
-           plausible(near_at.value_or(mark));
+           padding >= offset && padding < 24h && past <= Past::dated && setback >= 0ns &&
+           setback < kLargestDuration / 8 && plausible(near_at.value_or(mark));
   }
 };
 
@@ -58,6 +59,10 @@ Permit permit_in(const Frame& frame, ScopeKey key);
 inline Limit within(const Span& wider, Duration allowed, const Permit& permit) {
   const Duration room = allowed - permit.spare();
   return {wider.earliest + room, wider.latest - room};
+}
+inline Span widened(const Span& pin, const Limit& limit) {
+  return {std::min(pin.earliest, limit.highest_earliest),
+          std::max(pin.latest, limit.lowest_latest)};
 }
 // The least `allowed` with which this pin does.
 inline Duration need_of(const Span& pin, const Span& wider, const Permit& permit) {
@@ -99,7 +104,8 @@ struct TetherRequest {
 };
 
 // In an era's first frame: these scopes may have steered on alone, and so must close their leases.
-void list_old_scopes(Past past, const Roster& roster, const ScopeTable& table, Frame& first);
+void list_old_scopes(Past past, Duration setback, const Roster& roster, const ScopeTable& table,
+                     Frame& first);
 // Lists an unborn scope with the request's first pins.
 void take_birth(const TetherRequest& request, Frame& next);
 // Gives the frame that was made of `history` its permits and its padding.
