@@ -13,7 +13,7 @@ This is the second half of [the design](../spec/leases.md). [Base pins](building
 | The cluster keeps a lead and its date. | It keeps only the date at which a base span could be read. | The lead counted as three refusal limits at least, and a readable base span implies that much. A scope that is further off just gives no date, and waits 0.5 ms more for each second until it is back. |
 | A resume waits until cluster time passes a fence. | Two servers count the wait. | A count needs no cluster time, so it runs beside the cluster's own wait for an era. Otherwise each new era would keep every scope waiting 12 s more. |
 | The steerer makes no frame during that wait. | It makes frames of base pins. | Those extend no lease. A site whose servers rebooted beside running hosts narrows at once, and jumps to the wider time 12 s later. |
-| A line that has outlived the cluster's era asks to be entered. | It is closed, and born again. | That deletes a way of going on which only runs after two disasters. It costs up to 80 s of refusals at such a heal. |
+| A line that has outlived the cluster's era asks to be entered. | Its steerer goes on with leased pins of the new era, and the birth only holds those. Any other line is closed. | I first closed every line, to delete a path. The only surviving site then refused reads for 6 s, or 61 s by its floor, as its own servers began the era. With the path, it stays at 0.16 ms. |
 | With no lead in this era, wait as level 4 did for an era: 17 minutes, or a word for that scope. | Wait 12 s, and above the floor and the date. | See below. |
 
 ## The one that I am least sure of
@@ -42,6 +42,17 @@ I first put the mark in the list of voters. A late server of 0.6.0 could then de
 
 I changed `spec/leases` to these rules, and z3 proved the new invariant at the first try. Two planted faults of the old model no longer have a history: a fence that outlives its era, since there is none, and first pins that lie far off, since the limit of a resume binds all later pins.
 The second rule stays, because the invariant needs it.
+
+## What a reader found
+
+[Another model attacked it](leases-attacked.md) before it was merged.
+
+| find | mend |
+| --- | --- |
+| A wrong order of 1,383 s: a true `--down-for` gave credit to unreadable spans of an ended era, in a scope with no permit. | Such spans don't serve without a permit. The model had that rule, and the code had left it to the policy. |
+| A site whose wall clocks had run an hour slow refused reads for an hour after a new era. I had taken the floor's lead over those clocks for a lead over the cluster. | The cluster says how much of its own lead the new era has lost. No scope's wall clock counts. |
+| A resume after a rival's leases could leave the unbroken time too low. | It rises whenever lost frames are allowed for. |
+| After level 4, one anchor with a higher era of its own stopped a term for good, and spans from that level could pass for near. | A scope follows the cluster's era, and reports nothing near while it is endless. |
 
 ## Wrong guesses
 

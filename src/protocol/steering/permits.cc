@@ -93,7 +93,7 @@ void follow_roster(const Roster& roster, Frame& next) {
                .tether = keeps_tethers ? scope.tether : std::nullopt,
                .setback = scope.setback,
                .past = scope.past,
-               .near_at = scope.near_at};
+               .near_at = keeps_tethers ? scope.near_at : std::nullopt};
     // A site that has moved to another region has no span of the last.
     if (scope.tether && scope.tether->wider.scope == Scope::region &&
         roster.settings.scopes_of(scope.key.id)[Scope::region] != scope.tether->wider.id)
