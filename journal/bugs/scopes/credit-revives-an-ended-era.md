@@ -9,4 +9,7 @@ Leased pins need no permit, and the operator's credit made narrow ones of the ol
 
 **Cost.** `--down-for` can't bring a scope back inside a cut once its spans are past the refusal limit.
 
+**The same in the cluster's scope,** and in release 0.6.0 too. Two cut-off servers kept the old spans, and the majority returned on disks from before its new era. Credit outruns drift, so a long `--down-for` made up for the whole wait that had ended era 1.
+The reviewer offered to widen what the operator vouches for. Instead, unreadable spans get no credit if the word leaves uncovered as long as a span can be read, since an era may fit there. Its test is `down-for-revives-an-ended-era`.
+
 **Tests.** `down-for-revives-a-scopes-ended-era`, with the planted bug `credit-revives-an-ended-era`.

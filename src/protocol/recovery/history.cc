@@ -21,6 +21,16 @@ std::optional<ClusterTime> borne_out_latest(const Era& era, const std::vector<Pr
   return strongest_borne_out(std::move(edges), std::less{}, roster);
 }
 
+bool can_be_read(const Era& era, const std::vector<ProbeReply>& replies, const Roster& roster) {
+  Witnesses readable;
+  for (const ProbeReply& reply : replies) {
+    const auto span = reply.report.times.cluster().span();
+    if (reply.era == era && (span ? span->half_width() <= era.refuse : !!reply.report.near_wider))
+      readable.add(reply.report.site, reply.report.anchor, roster);
+  }
+  return readable.enough();
+}
+
 Duration hold_after(const Frame& last, const Roster& roster) {
   return std::max(hold_for(last.era, roster.settings), last.hold);
 }
@@ -113,6 +123,15 @@ Result<std::optional<ClusterTime>> horizon_by_word(const History& history,
     return fail(
         "a host or server holds a frame from within --down-for that these servers lack, so some "
         "server ran then. Find out when the last one stopped, and give a shorter duration");
+  }
+  // Spans that can be read show that no later era has begun. Others must leave no time for one.
+  const ClusterTime last_known = std::max({gap.known, gap.shown, history.shown});
+  if (history.lost_until && horizon - last_known > last.era.readable_for() &&
+      !can_be_read(last.era, replies, roster)) {
+    return fail(
+        "--down-for leaves so long since the last known frame that a later era may have begun, "
+        "which these disks have missed. Give a duration that reaches back to that frame, if it is "
+        "true, or let a new era begin");
   }
   // By `reach_of`, no horizon is further ahead of the time than this.
   const Duration ahead = 2 * hold_after(last, roster) + last.scope_offset + 6 * last.era.refuse;
