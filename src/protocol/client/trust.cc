@@ -70,6 +70,7 @@ HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) co
     rest.times[scope] = reply.times[scope];
     rest.times[scope].own_era = reply.era_of(scope);
   }
+  rest.wants_handback = memory_.leases && reply.wants_handback;
   rest.pace_us = reply.pace_us;
   rest.replied = reply.replied;
   rest.queued_ns = reply.queued_ns;
@@ -77,7 +78,8 @@ HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) co
 }
 
 bool Trust::needs_directory_of(const HostReply& reply) const {
-  return is_stray(reply) && reply.own_scopes && memory_.own_scopes && !reply.directory &&
+  return is_stray(reply) && ((reply.own_scopes && memory_.own_scopes) || memory_.leases) &&
+         !reply.directory &&
          std::ranges::count(layouts_, reply.roster_version, &Layout::roster_version) == 0;
 }
 
@@ -105,6 +107,8 @@ Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
     if (reply.times[scope].lease) note_leases(reply.era_of(scope));
   }
   if (!memory_.own_scopes) reply.own_scopes = reply.proves_own_scopes();
+  // One that has rebooted in a cut has no lease to show, and needs the host's.
+  reply.own_scopes |= memory_.leases && is_stray(reply);
   if (reply.own_scopes) note_layout(reply);
   if (is_stray(reply)) {
     reply = what_a_stray_may_say(reply, asked);
