@@ -71,6 +71,7 @@ class AgentDriver {
   void publish_slot(const AgentReport& report);
   void take(const Published& fresh, const AgentReport& report);
   void close_doubt(const AgentReport& report);
+  void leave_base_spans();
   void renew_page();
   void update_card(const AgentReport& report);
   void publish(bool anew = false);
