@@ -49,6 +49,11 @@ bool shows_own_scopes(const PageContents& left, const HostMemory& memory) {
          });
 }
 
+void take_terms(const SlotTerms& terms, HeldTime& time) {
+  time.lease = terms.lease;
+  if (terms.unbroken_since != kNotKnownUnbroken) time.unbroken_since = terms.unbroken_since;
+}
+
 DoubtBook book_in(const PageContents& left, Scope scope, const AgentReport& report, uint64_t boot) {
   const Slot& slot = left.slots[scope].slot;
   const DoubtList& list = left.doubts[scope];
@@ -107,12 +112,9 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
     inheritance.books[scope] = book_in(left, scope, report, boot);
     inheritance.open_doubts[scope] = open_doubt(slot.doubtful, report.doubt_in(scope));
     if (slot.era.id == 0 || (slot.era != left.slot.era && !memory.own_scopes)) continue;
-    if (const auto& terms = left.terms[scope]) {
-      time.lease = terms->lease;
-      if (terms->unbroken_since != kNotKnownUnbroken) time.unbroken_since = terms->unbroken_since;
-    } else if (memory.leases && scope != Scope::cluster) {
-      continue;  // it may be leased
-    }
+    // A slot that has lost its terms may be leased.
+    if (!left.terms[scope] && memory.leases && scope != Scope::cluster) continue;
+    take_terms(left.terms[scope].value_or(SlotTerms{}), time);
     if (slot.era != left.slot.era) inheritance.published.own_eras[scope] = slot.era;
     time.estimate = slot.estimate;
     inheritance.slots[scope] = left.slots[scope];

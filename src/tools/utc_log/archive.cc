@@ -204,9 +204,10 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
     std::array<UtcOffset, 2> around;
     size_t count = 0;
     for (const Logged& entry : entries_around(series)) {
-      if (abs(entry.at - time) > reach || !entry.known() || entry.at < withdrawn) continue;
       // An entry is by a base span, which holds the time after a later resume too.
-      if (stamp < entry.unbroken_since) continue;
+      if (abs(entry.at - time) > reach || !entry.known() || entry.at < withdrawn ||
+          stamp < entry.unbroken_since)
+        continue;
       around.at(count) = offset_of_stamp(entry, stamp, series.real_per_cluster);
       around.at(count++).leap = false;  // it has been allowed for
     }
