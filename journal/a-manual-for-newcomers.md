@@ -19,6 +19,7 @@ The README had 4,120 words, most of them known issues, and its first screen defi
 
 **Checking the rows.** Five cases that were listed as open passed in the simulator once leases were in, and left the list. One of them, `site-that-reboots-in-a-cut-refuses`, passes
 although the site still has no time until the cut heals: the judge doesn't ask for time then. So that limit keeps a row, with no case.
+A sixth, `replacing_a_dead_server_ends_the_sites_scope`, ended right three times of three on real processes, and left too.
 Two rows had no case and described only feature level 4, and were deleted. Two sentences still said that a site which is cut off widens in its own scope, in `how-it-works.md` and `deployment.md`.
 
 **Left.** `safety.md` beyond its opening, the table of assumptions in `guarantees.md`, and `internals/hosts.md` still read as they did. *Floor*, *witness* and *claim* still have several meanings.
