@@ -7,6 +7,7 @@ reads, to show that each check can fail. CHRONYD=PROGRAM adds references for UTC
 import collections
 import os
 import random
+import re
 import signal
 import sys
 import threading
@@ -220,8 +221,8 @@ def harms() -> Iterator[Callable[[], None]]:
 
 def look_at_status() -> None:
     sleep(10)
-    if "site a" not in (said := w.cli("status", t=10).stdout):
-        broken.append((raw(), f"status doesn't list the site as steered: {said[-900:]}"))
+    if not re.search("still steered.*site a", said := w.cli("status", t=10).stdout):
+        broken.append((raw(), f"status doesn't list the site as steered: {said[:900]}"))
 
 
 def judge_steerers() -> None:
