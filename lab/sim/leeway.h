@@ -156,10 +156,11 @@ class Leeway {
   RunTime now_{}, faultless_since_{};
   RunTime changed_{};  // when a fault last began or ended
   RunTime waited_at_ = -kEndOfTime;
-  // No fault so far can have lengthened a scope's tether, or cost the cluster its record of that.
+  // No fault so far can have lengthened a scope's tether.
   bool tethers_short_ = true;
-  Duration rising_{};  // for how long D may have risen in this era
-  struct {             // the latest faults, from one quiet moment to the next
+  bool had_gap_ = false;  // in this era, the cluster may have lost frames
+  Duration rising_{};     // for how long D may have risen in this era
+  struct {                // the latest faults, from one quiet moment to the next
     RunTime since{};
     bool state_lost = false;            // a server lost its clock or disk, or the roster changed
     std::map<size_t, Duration> steps;   // that nobody could test, by strike
