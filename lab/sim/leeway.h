@@ -89,6 +89,7 @@ class Leeway {
     bool outdated = false;  // the cluster has begun an era, of which it may have yet to hear
     bool newborn = false;   // it has heard, and so starts as narrow as at its founding
     bool lost = false;      // it may have no span to go on from, and so may refuse reads
+    RunTime renewed_at{};   // by a roster or an era. Its wait begins no sooner
     std::optional<RunTime> returned;  // since when it has had all that it needs to resume
   };
   struct Census {
