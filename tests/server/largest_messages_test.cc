@@ -45,7 +45,7 @@ TEST(LargestMessages, TheOthersAboutTimeFitABody) {
   Frame news{.anchors = ids(kMostAnchors)};
   news.timelines.emplace_back().rows.resize(kMostAnchorsPerSite);
   news.permits = {.scopes = {{.birth = {{.pins = {{}}}}}}};  // a scope's own frames have none
-  EXPECT_LE(size_of(Claim{.news = news}), kLargestBody);
+  EXPECT_LE(size_of(Claim{.news = news, .crowded_sites = ids(kMostSites)}), kLargestBody);
   const Birth birth{.pins = std::vector<Birth::FirstPin>(kMostSites * kFewestAnchorsPerSite)};
   EXPECT_LE(size_of(TetherRequest{.birth = birth}), kLargestBody);
   PollReply reply;

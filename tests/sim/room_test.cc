@@ -48,6 +48,13 @@ TEST(Room, ASuccessorComesFromASiteThatHasSome) {
   EXPECT_THAT(subjects(trace, " elected "), ElementsAre("s1", "s9"));
 }
 
+TEST(Room, SoDoesARegions) {
+  const auto trace = trace_with(R"(region = [{name = "r", sites = ["a", "b", "c", "d"]}]
+                                   fault = [{at_s = 4, do = "kill", target = "nodes:s2"}])");
+  EXPECT_THAT(subjects(trace, " notice 0.0 steers its region"),
+              ElementsAre("s2", testing::AnyOf("s9", "s10", "s11", "s12", "s13", "s14")));
+}
+
 TEST(Room, ACrowdedSiteThatLosesAServerGivesUpTheSteering) {
   const auto trace = trace_with(R"(fault = [{at_s = 3, do = "kill", target = "nodes:s4"}])");
   EXPECT_THAT(subjects(trace, " elected "), ElementsAre("s1", "s9"));

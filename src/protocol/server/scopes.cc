@@ -1,6 +1,7 @@
 #include "protocol/server/scopes.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "common/base/vectors.h"
@@ -17,11 +18,15 @@ std::vector<VoterRecord> records_in(ByteView bytes) {
   return decode<std::vector<VoterRecord>>(bytes).value_or(std::vector<VoterRecord>{});
 }
 
-// What ended the `last` steerer's term may have hit its whole site, so other sites try first.
+// What ended the `last` steerer's term may have hit its whole site, so other sites try first. Of
+// those, the ones with room do.
 uint32_t rank_of(ServerId self, const std::vector<ServerId>& servers, ServerId last,
-                 const Topology& topology) {
+                 const std::vector<SiteId>& crowded, const Topology& topology) {
   const SiteId suspect = topology.site_of(last);
-  const auto order = [&](ServerId one) { return std::pair{topology.site_of(one) == suspect, one}; };
+  const auto order = [&](ServerId one) {
+    const SiteId site = topology.site_of(one);
+    return std::tuple{site == suspect, has(crowded, site), one};
+  };
   const auto own = order(self);
   return std::ranges::count_if(servers, [&](ServerId other) { return order(other) < own; });
 }
@@ -114,7 +119,10 @@ bool Scopes::on_message(ServerId from, const Claim& claim, Mail& out) {
   // One that has lost its majority may be deaf, so its claims no longer keep others from trying.
   const bool was_backed =
       claim.bid.backed || (seat.holder.server == from && seat.holder.was_backed);
-  if (claim.bid.backed) seat.last_backed = from;
+  if (claim.bid.backed) {
+    seat.last_backed = from;
+    seat.crowded_sites = claim.crowded_sites;
+  }
   seat.holder = {.server = from,
                  .bid = claim.bid,
                  .heard = was_backed && !claim.bid.backed ? seat.holder.heard : now_,
@@ -185,7 +193,7 @@ void Scopes::contend(ScopeKey key, Seat& seat, const ClusterNews& cluster) {
   if (renews || !eligible) seat.steerer.reset();
   seat.next_try = kNever;
   if (seat.steerer || !eligible) return;
-  const uint32_t rank = rank_of(self_, servers, seat.last_backed, topology_);
+  const uint32_t rank = rank_of(self_, servers, seat.last_backed, seat.crowded_sites, topology_);
   const Duration wait = patience(seat.holder);
   const Duration turn = wait + wait / 10 * std::min(rank, kMostTurns);
   const bool named = seat.holder.successor == self_;
