@@ -104,6 +104,42 @@ TEST(ColdHosts, SpareTheSeedsOfAClusterThatStartsWithThem) {
   EXPECT_LE(world.requests_to_other_sites(), 6 * kHosts);
 }
 
+// A crowd has waited for the first time, and that comes while the steerer hears nobody.
+struct DeafSteerer : ManySeeds {
+  DeafSteerer() {
+    for (FakeServer& server : servers) {
+      server.has_time = false;
+      server.unheard.reset();
+    }
+    for (size_t n = 0; n < 3; ++n) servers[n].cost = 10ms;
+    start_hosts();
+    run(3s);
+    for (FakeServer& server : servers) {
+      server.has_time = true;
+      server.requests = 0;
+    }
+    for (size_t n = 3; n < servers.size(); ++n) servers[n].reachable = false;
+  }
+};
+
+TEST(ColdHosts, InACrowdSpareSeedsThatTheSteererMissesForAMoment) {
+  DeafSteerer world;
+  world.run(1s);
+  for (FakeServer& server : world.servers) server.unheard.emplace();
+  world.run(4s);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), kHosts);
+  EXPECT_LT(world.requests_to_other_sites(), 4 * kHosts);
+}
+
+TEST(ColdHosts, InACrowdStillAskThemIfThatLasts) {
+  DeafSteerer world;
+  world.run(3s);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), 0);
+  world.run(10s);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), kHosts);
+  EXPECT_GT(world.requests_to_other_sites(), 20 * kHosts);
+}
+
 TEST(ColdHosts, AskAMemberThatTheSteererDoesNotHear) {
   ManySeeds world;
   const ServerId sound = world.leave_one_sound().member.id();

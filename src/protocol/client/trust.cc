@@ -242,6 +242,14 @@ void Trust::take_report(const SeedReport& report, std::span<const Address> seeds
   check_ready();
 }
 
+size_t Trust::seeds_to_ask(const SeedReport& report, std::span<const Address> seeds) const {
+  return std::ranges::count_if(strangers_, [&](const Stranger& one) {
+    const auto place = std::ranges::find(seeds, one.address()) - seeds.begin();
+    const bool follows = place < report.count && (report.following >> place & 1U) != 0;
+    return one.put_off && !one.answered && !follows;
+  });
+}
+
 bool Trust::has_put_off_seeds() const {
   return std::ranges::any_of(strangers_, &Stranger::put_off);
 }
@@ -332,7 +340,7 @@ std::vector<Inquiry> Trust::inquiries(LocalTime now, uint16_t place, Random& ran
   const bool first = !ready_ && tries_ == 0;
   const bool all = std::ranges::none_of(strangers_, &Stranger::owes_an_answer);
   const Duration later =
-      scaled(all ? kAfterAnAnswer : kBetweenLaterInquiries, 1 - 0.5 * place / UINT16_MAX);
+      all ? scaled(kAfterAnAnswer, 1 - 0.5 * place / UINT16_MAX) : kBetweenLaterInquiries;
   if (first) inquired_ = now;
   if (strangers_.empty() || (!first && !passed(ready_ ? later : kBetweenTries, inquired_, now)))
     return due;

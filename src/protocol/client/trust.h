@@ -110,6 +110,8 @@ class Trust {
   bool is_cold() const { return eras_ == PerScope<Era>{}; }
   // Every request is to ask for a directory, so that the first offer comes with a SeedReport.
   bool has_put_off_seeds() const;
+  // How many of those it would ask, if time were offered together with this report.
+  size_t seeds_to_ask(const SeedReport& report, std::span<const Address> seeds) const;
 
   // Whether this is from a stray whose scopes' time might count, if its roster were known.
   bool needs_directory_of(const HostReply& reply) const;

@@ -70,7 +70,7 @@ class Scopes {
     Voter voter;
     Holder holder;
     ServerId last_backed = 0;
-    std::vector<SiteId> crowded_sites;  // by its word
+    std::vector<SiteId> crowded_sites;           // by its word
     std::map<ServerId, LocalTime> unused_since;  // those that were given a token, and made no claim
     std::optional<std::variant<Join, Claim>> awaits_disk;  // the holder's last message
     std::vector<ServerId> anchors;                         // by the holder's news
