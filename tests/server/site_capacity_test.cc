@@ -29,6 +29,11 @@ TEST(SiteCapacity, IsTheMedianOfTheSitesOtherServers) {
   EXPECT_EQ(after_hearing({500, 900}), 900);
 }
 
+// In a crowd's start, the three seeds of a site learn first.
+TEST(SiteCapacity, IsTheHighestOfThreeInEight) {
+  EXPECT_EQ(after_hearing({500, 700, 600, 0, 0, 0, 0}), 700);
+}
+
 TEST(SiteCapacity, IsNotThatOfAFewWeakServers) {
   EXPECT_EQ(after_hearing({500}), 0);
   EXPECT_EQ(after_hearing({500, 0}), 0);

@@ -17,8 +17,10 @@ class SiteCapacity {
   // `capacity` is 0 if that server knows none.
   void on_reply(ServerId from, uint32_t capacity) { told_[from] = capacity; }
 
-  // The median of the other members of `self`'s site, or 0 if most of them know none. It takes two
-  // at least, since hosts leave one weak server, and the others must have room for them.
+  // The median of the other members of `self`'s site; or, while most know none, the highest
+  // known. It is 0 unless over a third of the site know theirs, and two at least, since hosts leave
+  // one weak server, and the others must have room for them. Several paced servers slow most hosts,
+  // so the rest would stay nearly full, and never meet enough trouble to learn from.
   uint32_t of_neighbours(const Roster& roster, ServerId self) const {
     const Member* own = roster.find(self);
     if (own == nullptr) return 0;
@@ -27,9 +29,10 @@ class SiteCapacity {
       const Member* member = capacity > 0 && server != self ? roster.find(server) : nullptr;
       if (member != nullptr && member->site == own->site) known.push_back(capacity);
     }
-    const size_t needed = std::max<size_t>(roster.members_in(own->site_id()) / 2, 2);
+    const size_t members = roster.members_in(own->site_id());
+    if (known.size() < std::max<size_t>(members / 3 + 1, 2)) return 0;
     std::ranges::sort(known);
-    return known.size() < needed ? 0 : known[needed - 1];
+    return known[std::clamp<size_t>(members / 2, 2, known.size()) - 1];
   }
 
  private:
