@@ -4,6 +4,8 @@ The main job is to keep every host's span narrow, so its "time" is the half-widt
 
 ## The target, simulated
 
+This section traces 0.6.0. [The widest host](the-widest-host.md) traces the target with own steerers and leases.
+
 **Every figure in this section is simulated, and from one run.** It rests on the simulator's model of a server: 40 µs for each packet at its interface,
 4 µs of a core for a reply, and 5 µs for a control packet. It is `scenarios/global.toml` at full size and seed 1: 250,000 hosts and 96 servers in twelve sites,
 with the protocol of 0.6.0 at its default feature level, 3. None of its 619 million reads was out of order. It holds two of its seven limits, both in the cluster's scope.

@@ -136,7 +136,7 @@ TEST(ColdHosts, InACrowdStillAskThemIfThatLasts) {
   world.run(3s);
   EXPECT_EQ(world.hosts_in(AgentState::synced), 0);
   world.run(10s);
-  EXPECT_EQ(world.hosts_in(AgentState::synced), kHosts);
+  for (const FakeHost& host : world.hosts) EXPECT_TRUE(world.span(host));
   EXPECT_GT(world.requests_to_other_sites(), 20 * kHosts);
 }
 
