@@ -210,6 +210,7 @@ TEST_F(Leases, AJumpBeforeTheLapseIsFoundAfterIt) {
   hosts[0].offset += 15ms;
   const ClusterTime jumped = truth(Scope::site);
   run(12s);
+  for (FakeServer& server : home()) ++server.oscillator;  // or their counters would show it
   set_home_up(true);
   run(3s);
   EXPECT_EQ(total(&AgentCounts::jumps), 1);
