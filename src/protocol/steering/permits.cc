@@ -141,9 +141,13 @@ void list_old_scopes(Past past, Duration setback, const Roster& roster, const Sc
 
 void take_birth(const TetherRequest& request, Frame& next) {
   const Tether tether{.wider = request.wider, .grant = request.grant, .bound = request.grant};
+  const Duration setback = request.near_at ? 0ns : permit_in(next, request.key).setback;
   std::erase_if(next.permits->scopes, [&](const auto& scope) { return scope.key == request.key; });
-  next.permits->scopes.push_back(
-      {.key = request.key, .tether = tether, .birth = request.birth, .near_at = request.near_at});
+  next.permits->scopes.push_back({.key = request.key,
+                                  .tether = tether,
+                                  .birth = request.birth,
+                                  .setback = setback,
+                                  .near_at = request.near_at});
 }
 
 void renew_permits(const History& history, const std::vector<TetherRequest>& requests,
