@@ -15,7 +15,7 @@ The README had 4,120 words, most of them known issues, and its first screen defi
 | --- | --- |
 | Replace all 25 private words with the field's | Not done. `status`, the metrics and the code still use them, so the manual would have differed from what a user sees. The glossary translates them instead. |
 | Cut corner cases to make room | Little was cut. Nearly every corner case is a limit that still holds, so most became a list or a section of their own, and the rewritten pages are longer than before. |
-| Keep the README's figures for separate machines | Dropped, since they were measured on an earlier design. The README links to their page. |
+| Keep all four of the README's figures | Three are enough for a first screen. The page on separate machines has the crowded site. |
 
 **Checking the rows.** Five cases that were listed as open passed in the simulator once leases were in, and left the list. One of them, `site-that-reboots-in-a-cut-refuses`, passes
 although the site still has no time until the cut heals: the judge doesn't ask for time then. So that limit keeps a row, with no case.
