@@ -140,3 +140,72 @@ The roster's version is the same, so by the code it is the table of scopes that 
 That was not enough. A server with a seat takes the bad register only if it is newer than its own, so the steerer must die with a frame that nobody else has. On a LAN of microseconds no cut came between its polls and that frame, at 8 seeds.
 With 10 ms each way one does. The cluster then goes by the disks, and is left at 60 ms where it should have 15.6. The leeway excuses that, since a disk was lost, so the file states a limit.
 At seeds 1 to 100 it passes without the bug, and fails at 35 with it.
+
+## The tests that leases changed
+
+Leases replaced feature level 4, and objections replaced the old rules for dating an era. A model that had written none of it read the difference from b7656aa5 to c4bc78e4 in the judge, the simulator, the scenarios, the cases, the planted bugs, the upgrades and `docs/guarantees.md`.
+It played the old form of each scenario whose length or limit had been loosened, on a build from a little before c4bc78e4. It compiled nothing, so what it says of C++ and of cases on real processes comes from reading.
+Of the unit tests it read the changed ones, except for those of the kernel's replies, `registrar_test` and `scope_frames_test`, where it compared only the tests' names.
+
+The design accepted two costs. After a power cut a site may refuse reads for 15 s, and is then wider. And a site whose servers reboot late in a cut, for longer than the lease, has no time until the heal.
+
+**Verdict.** No check of the order of reads was lost, and no passing case became open. But the 15 s are now granted in more situations than a power cut, and the judge has lost one check and gained one broad excuse.
+
+### Weaker, and not among the accepted costs
+
+| test or promise | how | evidence |
+| --- | --- | --- |
+| the leeway, `region-returns-in-a-lower-era` | A region that is made again, moved to other sites, or made after most servers have restarted, may refuse reads for 15 s. No machine need fail. | A region was removed at 5 s and made again at 10 s. A build from before leases read in it from 13 s on. This one still refused at 20 s, and read from 22 s. |
+| `dead-voters-replaced`, `region-moves-in-a-cut`, `servers-replaced-in-a-cut` | A change of voters may cost the same wait. They were lengthened from 16, 40 and 50 s. | The first two end with refused reads in their old form. The third passed at seeds 1 to 5 before leases. It now ends at 11 ms against 1.5 at seeds 3 and 4. |
+| the leeway at a new era | Every site and region may refuse reads for 15 s once it hears of the era. The manual says that one that is still steered has no wait, and the leeway doesn't hold it to that. | `Leeways.ASiteThatMissesAnEraIsBoundUntilItHearsOfIt` |
+| the leeway's 15 s | They begin again with any fault that has no target, such as one of a link far away. The product's wait begins again only with a new steerer or new voters. | `Leeway::restart_resumes` |
+| the promise of a wait of "about 13 s" | The wait grows by 0.5 ms for each second away, so it passes 15 s after about an hour. `pause_puts_scopes_era_ahead_of_date` now waits 20 s for a read, where it waited 15. | The manual's figure. Not played. |
+| the check of growth | A host may jump once between two syncs, in a site's or region's scope, if its half-width has reached 5 s of drift, or 1.75 ms. It needs to have held no lease, and to have missed no sync, so a region that is always that wide always qualifies. The jump is bounded by the drift since the first fault, and by nothing after a reboot or a step of the wall clock. `tests/record/cuts.py` has the same excuse with no bound. | `HostCheck::may_fall_back`. The simulator knows whether the page had a lease, and could tell the judge. |
+| "an era's number fell" | The check is gone. It was written for scopes' own eras, but at the default level it watched the cluster's too. | `Simulation::follow_era` |
+| the swarm in CI | It plays 400 runs, where it played 700 at two levels. | Seeds 401 to 700 would not pass. In a run that was stopped before its end, 410 and 555 were 2.65 and 5.14 times as wide in calm as the network allows, against 2. |
+| the assumption on a scope's disks | It was to cover only changes of voters and new eras of the cluster. It also names a restore of the cluster's disks during a cut. | `docs/guarantees.md` |
+| `wan_commands_go_by_cut_off_server`, `move_during_upgrade_makes_strays`, `site_far_from_cluster_time` | They keep their other faults and their checks, but have lost their triggers. No upgraded server steers in the first two. In the third the site no longer gets 3 s ahead of the cluster. | They may now pass with their bugs back. |
+| the rate check on several threads | The sieve drops spans that tighten no bound. Their lower edges then don't count when a resume is tested for being above all leased reads. | The gap is at most the time between two renewals of the lease. |
+
+### Restored
+
+| test | was | now |
+| --- | --- | --- |
+| `servers-replaced-in-a-cut` | 62 s | 50 s, as before. It passes at its own seed. |
+| `dead-voters-replaced`, `one-host-vouched-for` | 30 and 21 s | 24 and 19 s, so the last second begins 15 s after the word or the servers' return. Both pass at seeds 1 to 5. |
+| `level-raised-before-a-cut` | deleted until leases came | It is back with its old limits, and passes at seeds 1 to 3. |
+
+The promise that one time passes through all spans of an era was left as it stood, though the rate check no longer holds a resume to it. It now names that exception.
+
+### What the rate check allows at a resume
+
+A span may miss earlier ones only if all of these hold:
+
+- The earlier ones were leased. Base spans bind for the whole era, also those that a host holds in reserve and nobody reads.
+- The new span declares a later resume than they did, at a time above all their lower edges.
+- The lowest of their upper edges, aged at the fastest rate, has passed their latest expiry. So none of them can still be read.
+
+The check takes the expiry from the product, but fails any read that passes it. A later span of the old line is still held to the new one. The cluster's spans have no leases, so they are checked as before, and so is order.
+A resume that had no cause passes this check, and is left to the leeway. This is as strict as the design allows.
+
+### Weaker, and accepted
+
+| tests | why |
+| --- | --- |
+| the two `*site-vouched-for-after-losing-power`, `one-host-vouched-for`, `birth-tie-in-the-wrong-era`, `PowerCuts.*`, the swarm's 12 s more of calm | They wait for a resume after a power cut, with the same faults. Each old scenario fails by refused reads. The first two have 1.5 ms as the 15 s end, against a new limit of 3. |
+| `harmed_in_a_cut`, `site_era_ignores_the_hosts_frames`, `cuts.py`, the swarm's power cut in a cut | The site has no time until it reaches the cluster. Order is still checked throughout. `cuts.py` checks rates between power cuts. |
+| `cut_off_site_goes_on`, `rolling.py` at level 4 | An agent of 0.6.0 gets only base spans, and so the agents go first and don't go back. |
+| 24 planted bugs, and the unit tests of ties, words and eras of a scope | They went with level 4. `scope-era-after-founding-disks` lost its bug, and is still played. Three more bugs were only renamed. |
+| `hosts_date_the_era_that_a_backup_missed`, `slow-hosts-put-the-era-ahead-after-a-restore`, rows of `Decide.FollowsTheTable` | Evidence now holds an era back where it dated one, so an operator names a time. That was ordered with the objections. The first keeps its check of order, and the second allows 100 ms where it allowed 10 s. |
+
+### As strict, or stricter
+
+| tests | why |
+| --- | --- |
+| the scenarios that only lost `feature_level = 4` or a `too_wide` | The default now has to meet level 4's limits. The excuses for a cut-off scope and for a longer route are gone, with the tests of those excuses. No file's seed changed. |
+| `site-cut-off` | Its limits moved to `site-cut-off-for-ten-minutes`, which has the same sites and fault, and a limit 20 times as tight. |
+| the swarm's draws | Faults inside a cut were mostly for level 4, and are now drawn for all. Missed eras and longer silences are new. No seed is listed as open. |
+| `open.toml` | Its one new entry is a new case. Those that left it must now pass. |
+| `site-that-reboots-in-a-cut-refuses` | It is 13 s longer, so that the resume is judged. The old length passes too. |
+| the cases that share scenes in `copies.py` and `leading.py`; the quorum's tests | They follow moved code, with the same faults and limits. |
+| `servers-cover-every-host` | It names the seed of the swarm that shows it, and still tries the same 300. |
