@@ -103,6 +103,37 @@ TEST_F(Ballots, ATrailIsAsNarrowAsTwoServersAllowAllAlong) {
   EXPECT_NEAR(agreed.last.half_width() / 1.0us, 25, 0.5);
 }
 
+// A stray steers the region as it once was, apart from those who steer it now.
+TEST_F(Ballots, StraysGiveNoRegionWhoseServersHaveChangedSince) {
+  const auto leased = [&](HostReply reply, ScopeServers servers) {
+    reply.directory = listing(kHome).directory;
+    reply.directory->region = std::string{"north"};
+    reply.directory->site_scope = true;
+    reply.directory->home_servers = servers;
+    for (const Scope scope : {Scope::region, Scope::site}) {
+      reply.times[scope] = {.id = reply.directory->scopes(kHome)[scope],
+                            .answer = reply.times.cluster().answer,
+                            .lease = AnswerLease{truth() + 10s}};
+    }
+    return reply;
+  };
+  constexpr ScopeServers kNewest{.site = 1, .region = 2};
+  HostReply directory = leased(listing(kHome), kNewest);
+  ballot.receive(directory, now, /*inquired=*/true, {}, [] { return std::vector<ServerId>{}; });
+
+  --version;
+  changes = {3, 3};
+  const auto news_from_strays = [&](ScopeServers theirs) {
+    for (const ServerId nth : {1, 2}) deliver(leased(ask(voter_of(kHome, nth)), theirs));
+    return ballot.result(kHome).value().news();
+  };
+  EXPECT_TRUE(news_from_strays(kNewest)[Scope::region].time);
+  const News news = news_from_strays({.site = kNewest.site, .region = kNewest.region + 1});
+  EXPECT_FALSE(news.cluster().time);
+  EXPECT_FALSE(news[Scope::region].time);
+  EXPECT_TRUE(news[Scope::site].time);
+}
+
 TEST_F(Ballots, ALeasedVoteCountsOnlyAsItsBaseFormOnceItHasLapsed) {
   HostReply directory = listing(kHome);
   directory.directory->site_scope = true;
