@@ -43,7 +43,7 @@ TEST_F(Closing, ALeadThatTheNewEraHasLostIsWaitedOut) {
   permit.setback = 5min;
   EXPECT_GE(left(), 5min + kLease);
   permit.past = Past::dated;
-  EXPECT_LT(left(), 12s);
+  EXPECT_GE(left(), 5min);
 }
 
 TEST_F(Closing, SpansWithNoExpiryTakeTheWaitForAnEra) {

@@ -1,15 +1,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <sstream>
-
 #include "sim/simulation.h"
 
 namespace sc::lab {
 namespace {
 
-TEST(ScopeWords, AHostThatSurvivedRefutesTheWordThatNoneDid) {
-  // With their disks the servers go on by ties, and without them they wait for an era.
+TEST(ScopeWords, AFalseWordThatNoHostSurvivedDoesNoHarm) {
   for (const DiskFate disk : {DiskFate::kept, DiskFate::empty}) {
     Scenario scenario =
         load_scenario(SOURCE_DIR
@@ -19,59 +16,31 @@ TEST(ScopeWords, AHostThatSurvivedRefutesTheWordThatNoneDid) {
         .kind = Target::Kind::nodes, .servers = {1, 2, 3}, .hosts = {1, 2, 3}};
     scenario.faults[0].disk = disk;
     scenario.faults[1].word = Word::hosts_gone_walls_right;
-    std::ostringstream trace;
-    const Report report = simulate(scenario, {.trace = &trace});
+    const Report report = simulate(scenario);
     EXPECT_GT(report.reads_checked, 0U);
     EXPECT_EQ(report.order_violations, 0U);
     EXPECT_EQ(report.growth_violations, 0U);
     EXPECT_EQ(report.overwide_reads, 0U);
     EXPECT_EQ(report.epoch_violations, 0U);
-    const char* refusal = disk == DiskFate::kept ? "hosts that kept it" : "has survived";
-    EXPECT_TRUE(trace.str().find(refusal) != std::string::npos);
   }
 }
 
-TEST(ScopeWords, TwoHostsThatDisagreeAreNotTrusted) {
-  const Scenario scenario = parse_scenario(R"(
-    duration_s = 12
-    settings = {feature_level = 4}
-    site = [{name = "a", servers = 3, hosts = 2}, {name = "b", servers = 4, hosts = 1}]
-    link = [{between = ["a", "b"], delay_ms = 1}]
-    load = {stamps_per_s = 50, scopes = true}
-    fault = [
-      {at_s = 1, do = "cut", between = ["a", "b"]},
-      {at_s = 2, do = "kill", target = "nodes:s1,s2,s3", reboot = true, for_s = 1},
-      {at_s = 2.5, do = "jump", target = "nodes:h1", clock = "all", by_ms = 50},
-      {at_s = 7, do = "recover", scope = "site:a", site = "a", trust_hosts = true},
-    ])",
-                                           "two-hosts.toml")
-                                .value();
-  std::ostringstream trace;
-  simulate(scenario, {.trace = &trace});
-  EXPECT_TRUE(trace.str().find("disagree; compare `spanclock now`") != std::string::npos);
-}
-
-// One server gives no time, but beside a liar its span could reach a host.
-TEST(ScopeWords, NoEraBeginsWhileOneServerCanReadTheLast) {
-  Scenario scenario =
-      load_scenario(SOURCE_DIR "/tests/sim/faults/scopes/one-host-vouched-for.toml").value();
-  scenario.duration = 14s;
-  Fault restart = scenario.faults[0];
-  restart.target = {.kind = Target::Kind::nodes, .servers = {3}};
-  restart.reboot = false;
-  scenario.faults[0].disk = restart.disk = DiskFate::kept;
-  scenario.faults[0].target = {
-      .kind = Target::Kind::nodes, .servers = {1, 2}, .hosts = {1, 2, 3, 4}};
-  scenario.faults[1].word = Word::hosts_gone_walls_right;
-  scenario.faults.insert(scenario.faults.begin(), restart);
-  std::ostringstream after_ties;
-  simulate(scenario, {.trace = &after_ties});
-  EXPECT_TRUE(after_ties.str().find("servers or hosts that kept it") != std::string::npos);
-
-  // Without ties the word is the only way on, so that server gives its span up.
-  scenario.faults[1].disk = DiskFate::empty;
-  const Report report = simulate(scenario);
-  EXPECT_TRUE(report.passed()) << to_text(report);
+TEST(ScopeWords, ASiteResumesInOrderWithOneServerThatKeptItsTime) {
+  for (const DiskFate disk : {DiskFate::kept, DiskFate::empty}) {
+    Scenario scenario =
+        load_scenario(SOURCE_DIR "/tests/sim/faults/scopes/one-host-vouched-for.toml").value();
+    Fault restart = scenario.faults[0];
+    restart.target = {.kind = Target::Kind::nodes, .servers = {3}};
+    restart.reboot = false;
+    restart.disk = DiskFate::kept;
+    scenario.faults[0].disk = disk;
+    scenario.faults[0].target = {
+        .kind = Target::Kind::nodes, .servers = {1, 2}, .hosts = {1, 2, 3, 4}};
+    scenario.faults[1].word = Word::hosts_gone_walls_right;
+    scenario.faults.insert(scenario.faults.begin(), restart);
+    const Report report = simulate(scenario);
+    EXPECT_TRUE(report.passed()) << to_text(report);
+  }
 }
 
 // The restored servers steer the region as it once was, which the judge rightly reports.

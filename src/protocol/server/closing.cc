@@ -16,10 +16,10 @@ Duration left_to_close(const OldLeases& old, const Permit& permit) {
   Duration by_floor{};
   if (permit.near_at) {
     lead += parted(rates.real_per_cluster.most(old.cluster.latest - *permit.near_at), rates);
-  } else if (past != Past::dated) {
+  } else {
     // The cluster's time may have begun anew since, so only disks and wall clocks relate the two.
     lead += permit.setback;
-    by_floor = old.floor + scopes_spread(era) - now;
+    if (past != Past::dated) by_floor = old.floor + scopes_spread(era) - now;
   }
   Duration reads_last = old.endless ? beyond_reads(era, now) - now + kLongestHold : kLease;
   if (past != Past::leased) reads_last = 0ns;
