@@ -73,7 +73,8 @@ class Show : public Spectator {
   void on_strike(const Strike& strike) override {
     if (strike.fault->action == Action::isolate) {
       say("        >>> {:.3f} s: {} {}", to_seconds(strike.ended.value_or(strike.began)), cut_off_,
-          strike.ended ? "is back" : "is cut off: cluster time widens there, and its own stays narrow");
+          strike.ended ? "is back"
+                       : "is cut off: cluster time widens there, and its own stays narrow");
     } else if (!strike.ended) {
       crash_ = strike.began;
       crashed_ = std::exchange(steerer_, "none");

@@ -361,7 +361,8 @@ class Model:
     def leased_span(self, pins: Pins) -> tuple[Span, Bool, Bool]:
         """Also returns whether it is live, and whether it is of the last line."""
         span, last = fresh(Span), FreshBool("last")
-        line = pins.line.within(pins.old_line, And(self.fault == "lapsed_spans_merge", pins.has_old_line))
+        merges = And(self.fault == "lapsed_spans_merge", pins.has_old_line)
+        line = pins.line.within(pins.old_line, merges)
         self.given += [self.leases, If(last, And(pins.has_line, span.covers(line)),
                                        And(pins.has_old_line, span.covers(pins.old_line)))]
         return span, span.high <= If(last, pins.expiry, pins.old_expiry), last
@@ -489,7 +490,8 @@ class Model:
     def by_lease(self, s: State) -> State:
         """Rule 11."""
         span, live, last = self.leased_span(s.pins)
-        remembered = And(s.term.remembers, s.pins.told, self.unless("lapsed_span_outlives_a_resume", last))
+        remembered = And(s.term.remembers, s.pins.told,
+                         self.unless("lapsed_span_outlives_a_resume", last))
         self.given.append(self.unless("lapsed_span_goes_on", Or(live, remembered)))
         return self.frame(s, fresh(Span), span)
 

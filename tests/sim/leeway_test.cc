@@ -277,8 +277,7 @@ TEST_F(Leeways, APowerCutOfMostServersLeavesThePaddingToo) {
   run(3s);
   suffer({.action = Action::kill, .lasts = 1s, .reboot = true}, {0, 1, 2, 3, 4, 9, 10, 11}, 1s);
   run(3s);
-  EXPECT_NEAR(resume_ms() - extra_ms(kHostOfA), cluster_ms() + 2 + 8 * 0.15,
-              0.01);
+  EXPECT_NEAR(resume_ms() - extra_ms(kHostOfA), cluster_ms() + 2 + 8 * 0.15, 0.01);
 }
 
 TEST_F(Leeways, LostClocksLeaveASiteWhoseHostsRunOnlyTheDriftWhichFades) {
@@ -343,8 +342,7 @@ TEST_F(Leeways, LostFramesRaiseTheOffsetOfScopesThatHaveLostTheirSpans) {
   const std::vector<NodeId> servers{0, 1, 2, 3, 4, 5, 6, 7, 8, kHostOfA};
   suffer(reboot, servers, 0s);
   run(3s);
-  EXPECT_NEAR(resume_ms() - extra_ms(kHostOfA), cluster_ms() + 2 + 4 * 0.15,
-              0.01);
+  EXPECT_NEAR(resume_ms() - extra_ms(kHostOfA), cluster_ms() + 2 + 4 * 0.15, 0.01);
   leeway.on_new_era();
   suffer({.action = Action::kill, .disk = DiskFate::init, .reboot = true}, servers, 0s);
   run(3s);
