@@ -19,11 +19,13 @@ This is the second half of [the design](../spec/leases.md). [Base pins](building
 ## The one that I am least sure of
 
 [The earlier entry](base-spans-and-leases.md) rejected the short wait, since it tolerates less error in the wall clocks than level 4 did. I took it after all.
-The stated assumption is the same: where a scope's floors are lost, its time didn't lead the date. Level 4's 17 minutes were a tolerance that came by accident, and only if no host had survived.
+The stated assumption was that where a scope's floors are lost, its time didn't lead the date. It is now that the scope didn't lead the cluster's last era, carried on by the wall clocks, by more than six refusal limits. Level 4's 17 minutes were a tolerance that came by accident, and only if no host had survived.
 To keep it, scopes needed their own words, their own watch of hosts, their own calls of `decide` and their hosts' files: about 600 lines. And a site that was off while the cluster began an era would have had no time for 17 minutes, where the default of 0.6.0 has it at once.
 
 So one kind of run is out of order now that was in order at level 4. A scope goes on in a cut through a new era of the cluster, that era begins more than about 12 s behind the scope's time, and most of the scope's voters then lose both their memory and their disks.
 With the disks kept, it is in order however far behind the era began.
+The reviews later added the *setback*: the wait grows by as much of its lead as the new era has lost. That covers this run wherever the cluster's own disks still show the last era.
+A reader of the changed tests points out that the assumption now also covers a restore of the cluster's disks, which is more than the issue's words.
 
 ## The step from level 4
 

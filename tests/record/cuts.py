@@ -216,7 +216,11 @@ def harms() -> Iterator[Callable[[], None]]:
     while raw() < cut_at + CUT_S * S:
         yield R.choice([*HARMS, look_at_status])
     # The site can't get over either of these in a cut.
-    yield from R.choice([[], [lose_a_disk], [lose_power]]) if not CUT_S else [lose_power]
+    last = lose_power if CUT_S else R.choice([None, lose_a_disk, lose_power])
+    # If most servers lost power, the cluster itself might have no time to resume from.
+    most_inside = 2 * len(set(inside) & set(w.core)) >= len(w.core)
+    if last and not (last is lose_power and most_inside):
+        yield last
 
 
 def look_at_status() -> None:

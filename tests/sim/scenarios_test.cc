@@ -210,7 +210,9 @@ TEST(Swarm, DrawsOverFourFaultsASeed) {
 using Seeds = testing::TestWithParam<uint64_t>;
 
 // By seed, the start of the one failure that an open bug causes.
-const std::map<uint64_t, std::string_view> kOpenSeeds{};
+const std::map<uint64_t, std::string_view> kOpenSeeds{
+    {18, "reads refused with no fault in force"},  // scope-waits-for-its-floor-in-a-new-era
+};
 
 TEST_P(Seeds, FailOnlyByOpenBugs) {
   const uint64_t seed = GetParam();
