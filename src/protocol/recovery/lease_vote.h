@@ -3,7 +3,7 @@
 // Rebuilds leased spans from the hosts', so that servers which reboot late in a cut go on.
 //
 // A host whose lease has lapsed votes too, for any time. Otherwise hosts that were frozen would be
-// the last with a vote.
+// the last with a vote. One that has no lease votes with its base span, so that it can dissent.
 
 #include "protocol/recovery/handbacks.h"
 
@@ -14,6 +14,7 @@ class LeaseVote {
   // As in Handbacks.
   void add(Handback handback, const Instant& now, LocalTime not_before) {
     PerScope<ClusterTime> expiries;
+    expiries.all.fill(kNoExpiry);
     for (const Scope scope : {Scope::region, Scope::site}) {
       const auto& [time, expiry] = handback.leases[scope];
       if (time.id == 0 || !plausible(expiry)) continue;
@@ -21,7 +22,10 @@ class LeaseVote {
       expiries[scope] = expiry;
       offered_ = true;
     }
-    handback.times.cluster() = {};
+    // As in the count of base spans, a readable cluster time decides whose dissent is heard.
+    if (HandedTime& cluster = handback.times.cluster();
+        !plausible(cluster.span) || cluster.span.half_width() > handback.era.refuse)
+      cluster = {};
     handback.present.reset();
     if (offered_) votes_.add(handback, now, not_before, /*own_scopes=*/true, expiries);
   }
