@@ -104,6 +104,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Hosts of a dead site never handed the time to another](handbacks/hosts-of-dead-site-never-hand-back.md)
 - [Hosts whose own servers were cut off never handed the time to the majority](handbacks/hosts-with-own-servers-never-hand-back.md)
 - [A site whose servers came back late believed its near hosts](handbacks/late-site-believes-its-near-hosts.md)
+- [With leases, the one sound host of a site lost its dissent](handbacks/leases-silence-the-one-sound-host.md)
 - [Hosts with a long poll never handed the time back](handbacks/long-poll-never-hands-back.md)
 - [A vote was compared with a median of any time, and overflowed](handbacks/median-of-any-time-overflows.md)
 - [Nearly all of a site's hosts set its time, though most of all hosts are sound](handbacks/nearly-all-near-hosts-set-the-time.md)
@@ -651,6 +652,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A birth's tie is in the wrong era](scopes/birth-tie-in-the-wrong-era.md)
 - [A claim on the cluster's scope would spoil a voter's disk](scopes/claim-on-the-clusters-scope.md)
 - [A congested link to other sites cost a site its own scope](scopes/congested-wan-costs-a-site-its-scope.md)
+- [A true `--down-for` revives a scope's ended era](scopes/credit-revives-an-ended-era.md)
 - [One anchor's lost route cost a site of two its own scope](scopes/cut-off-anchor-costs-a-site-its-scope.md)
 - [No word could narrow a site with an even number of servers](scopes/even-site-takes-no-word.md)
 - [A site that comes or goes widens other sites' own scopes](scopes/far-site-widens-other-sites-scopes.md)
@@ -681,6 +683,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A site that reboots in a cut refuses reads in its own scope](scopes/site-that-reboots-in-a-cut-refuses.md)
 - [A slow peer leaves its site's scope unpinned](scopes/slow-peer-unpins-site-scope.md)
 - [An unsaved change of regions cost hosts their region](scopes/unsaved-change-costs-hosts-their-region.md)
+- [`--trust-wall-clocks` skips the floor of a scope that went on alone](scopes/wall-clocks-word-skips-a-floor.md)
 
 ## steering
 
