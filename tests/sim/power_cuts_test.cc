@@ -96,9 +96,10 @@ std::string drawn_with_leases(uint64_t seed, std::string_view disk, Kind kind) {
   Dice dice{Random(seed)};
   const bool far = kind == Kind::far_ahead;
   const bool twice = kind == Kind::twice;
-  const double cut = far     ? dice.one_of({400, 550, 700})
-                     : twice ? dice.one_of({40, 60})
-                             : dice.one_of({5, 12, 20, 40});
+  const double cut = [&]() -> double {
+    if (far) return dice.one_of({400, 550, 700});
+    return twice ? dice.one_of({40, 60}) : dice.one_of({5, 12, 20, 40});
+  }();
   const double off = dice.one_of({0.1, 1.0, 4.0});
   const double dies = 2 + cut - dice.between(0, 0.4);
   const double again = dies + off + 16;
