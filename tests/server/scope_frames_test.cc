@@ -168,6 +168,21 @@ TEST_F(Leases, ALapsedSpanServesOnlyWhileTheVotersRemember) {
   EXPECT_TRUE(round(61s, with_lease(61s, 70s), std::nullopt));
 }
 
+// Without a permit or the voters' memory, nothing shows that the span's era has not ended.
+TEST_F(Leases, AnUnreadableBaseSpanGetsNoCreditOnceTheVotersHaveForgotten) {
+  const auto round_on_word = [&](Duration half_width) {
+    restart_voters();
+    take_over();
+    auto all = with_base(600s, 0ms, half_width);
+    for (ProbeReply& reply : all) reply.report.times[Scope::site].estimates[0].basis = kZero + 1s;
+    call(600s);
+    frames->take_word(590s);
+    return round(600s, all, std::nullopt);
+  };
+  EXPECT_TRUE(round_on_word(era.refuse - 1ms));
+  EXPECT_FALSE(round_on_word(era.refuse + 1ms));
+}
+
 TEST_F(Leases, ALapsedSpanFromBeforeAResumeNeverServes) {
   resume(0s, 20s).value();
   take_over();
