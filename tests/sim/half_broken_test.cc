@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "sim/simulation.h"
@@ -60,12 +61,13 @@ struct Outcome {
   }
 };
 
-Outcome play_on(const std::string& network, const std::string& faults) {
+Outcome play_on(const std::string& network, const std::string& faults, int seed = 1) {
   const auto scenario = parse_scenario(fmt::format(R"(duration_s = 30
+    seed = {}
     clocks = {{drift_ppm = 20, wall_error_ms = 50}}
     {}
     fault = [{}])",
-                                                   network, faults),
+                                                   seed, network, faults),
                                        "half-broken.toml");
   EXPECT_TRUE(scenario) << scenario.error();
   std::ostringstream trace;
@@ -75,7 +77,7 @@ Outcome play_on(const std::string& network, const std::string& faults) {
   return outcome;
 }
 
-Outcome play(const std::string& faults, int servers = 3) {
+Outcome play(const std::string& faults, int servers = 3, int seed = 1) {
   std::string sites;
   for (const char name : std::string_view("abcd")) {
     sites += fmt::format(
@@ -87,7 +89,18 @@ Outcome play(const std::string& faults, int servers = 3) {
     links += fmt::format("{{between = ['{}', '{}'], delay_ms = [{}, {}], jitter_ms = 0.1}},", from,
                          to, there, back);
   }
-  return play_on(fmt::format("site = [{}]\nlink = [{}]", sites, links), faults);
+  return play_on(fmt::format("site = [{}]\nlink = [{}]", sites, links), faults, seed);
+}
+
+// For a width that varies by the seed about as much as it lies below its limit.
+double median_over_seeds(const std::string& faults, const auto& width_of) {
+  std::array<double, 5> widths{};
+  for (int seed = 1; double& width : widths) {
+    SCOPED_TRACE(fmt::format("seed {} of {}", seed, faults));
+    width = width_of(play(faults, 3, seed++));
+  }
+  std::ranges::sort(widths);
+  return widths[widths.size() / 2];
 }
 
 std::string fault(std::string_view keys) {
@@ -127,7 +140,6 @@ struct Case {
   std::string name;
   std::string bystanders;
   std::string faults;
-  double healed_ms = kCalmMs;
 
   friend std::ostream& operator<<(std::ostream& out, const Case& one) { return out << one.name; }
 };
@@ -137,7 +149,7 @@ using HalfBrokenSite = testing::TestWithParam<Case>;
 TEST_P(HalfBrokenSite, PaysAloneAndIsBackInThreeSeconds) {
   const Outcome outcome = play(GetParam().faults);
   EXPECT_LT(outcome.widest_ms(GetParam().bystanders), kBystanderMs);
-  EXPECT_LT(outcome.after_the_heal_ms("abcd"), GetParam().healed_ms);
+  EXPECT_LT(outcome.after_the_heal_ms("abcd"), kCalmMs);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -154,14 +166,23 @@ INSTANTIATE_TEST_SUITE_P(
                                  "until_s = 22}"},
         Case{"QueuesBeforeItsServers", "abc",
              fault("do = 'lag', target = 'servers:100%@d', delay_ms = 2, jitter_ms = 2")},
-        // Site d's widest read after the heal is 4.42 to 4.55 ms, by the seed.
-        Case{"TwoOfThreeAnchorsCutOff", "abc", lose_other_sites("s11,s12"), 4.55},
         Case{"OneServerOfEachOtherSiteInReach", "abc",
              fault("do = 'sever', target = 'site:d', peers = 'nodes:s1,s3,s4,s6,s7,s9'")},
         Case{"OnlyADetour", "abc", cut('a', 'd') + cut('b', 'd')},
         Case{"OnlyADetourThroughOneServer", "ac",
              cut('a', 'd') + cut('c', 'd') + fault("do = 'pause', target = 'others@b'")}),
     testing::PrintToStringParamName());
+
+TEST(SiteWithTwoOfThreeAnchorsCutOff, PaysAloneAndIsBackInThreeSeconds) {
+  constexpr double kWorstSeedMs = 4.573;  // the widest of 24 seeds at 297187fd
+  const auto healed_ms = [&](const Outcome& outcome) {
+    EXPECT_LT(outcome.widest_ms("abc"), kBystanderMs);
+    const double width = outcome.after_the_heal_ms("abcd");
+    EXPECT_LT(width, kWorstSeedMs);
+    return width;
+  };
+  EXPECT_LT(median_over_seeds(lose_other_sites("s11,s12"), healed_ms), kCalmMs);
+}
 
 TEST(SlowRoutes, LeaveTheirSiteNarrowerThanACutWould) {
   const double cut_off = play(fault("do = 'isolate', target = 'site:d'")).widest_ms("d");
@@ -177,17 +198,28 @@ TEST(SlowRoutes, AreSharedOnceTheOperatorSetsTheAnchorSites) {
   EXPECT_NEAR(outcome.widest_ms("d", 22), outcome.widest_ms("c", 22), 0.2);
 }
 
+// Returns the other sites' widest read once the steering has left site a.
+double expect_to_leave_once(const Outcome& outcome) {
+  constexpr double kWorstSeedMs = 4.614;  // the widest of 24 seeds at 297187fd
+  EXPECT_EQ(outcome.times_of("its links are slow or lose packets").size(), 1U);
+  EXPECT_LT(outcome.widest_ms("bcd"), 5);
+  EXPECT_LT(outcome.after_the_heal_ms("abcd"), kCalmMs);
+  const double width = outcome.widest_ms("bcd", kBegins + 3);
+  EXPECT_LT(width, kWorstSeedMs);
+  return width;
+}
+
 TEST(Steering, LeavesBadLinksOnce) {
-  constexpr double kLeftMs = 4.62;  // with slow and lossy links, seeds give 4.44 to 4.61 ms
   for (const std::string& faults :
-       {slower('a', 0, 0, 0.1, 60), slower('a', 40, 40, 20, 40),
+       {slower('a', 0, 0, 0.1, 60),
         fault("do = 'lag', target = 'nodes:s1', delay_ms = 100, jitter_ms = 10")}) {
-    const Outcome outcome = play(faults);
-    EXPECT_EQ(outcome.times_of("its links are slow or lose packets").size(), 1U) << faults;
-    EXPECT_LT(outcome.widest_ms("bcd"), 5) << faults;
-    EXPECT_LT(outcome.widest_ms("bcd", kBegins + 3), kLeftMs) << faults;
-    EXPECT_LT(outcome.after_the_heal_ms("abcd"), kCalmMs) << faults;
+    SCOPED_TRACE(faults);
+    EXPECT_LT(expect_to_leave_once(play(faults)), kBystanderMs);
   }
+}
+
+TEST(Steering, LeavesSlowAndLossyLinksOnce) {
+  EXPECT_LT(median_over_seeds(slower('a', 40, 40, 20, 40), expect_to_leave_once), kBystanderMs);
 }
 
 TEST(Steering, StaysWhereNoPlaceIsBetter) {
