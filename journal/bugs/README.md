@@ -646,6 +646,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## scopes
 
+- [An operator's word cut a scope's leases short](scopes/a-word-cut-leases-short.md)
 - [`recover` gave up the step to level 4](scopes/all-disks-go-back-past-level-4.md)
 - [Another site's lost change took a host's region away](scopes/another-sites-lost-change-takes-the-region.md)
 - [A bad link widens a scope that has its own steerer](scopes/bad-links-widen-an-own-scope.md)

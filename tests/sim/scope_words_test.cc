@@ -25,6 +25,24 @@ TEST(ScopeWords, AFalseWordThatNoHostSurvivedDoesNoHarm) {
   }
 }
 
+TEST(ScopeWords, AWordForTwoHostsThatDisagreeDoesNoHarm) {
+  const Report report = simulate(parse_scenario(R"(
+    duration_s = 12
+    site = [{name = "a", servers = 3, hosts = 2}, {name = "b", servers = 4, hosts = 1}]
+    link = [{between = ["a", "b"], delay_ms = 1}]
+    load = {stamps_per_s = 50, scopes = true}
+    fault = [
+      {at_s = 1, do = "cut", between = ["a", "b"]},
+      {at_s = 2, do = "kill", target = "nodes:s1,s2,s3", reboot = true, for_s = 1},
+      {at_s = 2.5, do = "jump", target = "nodes:h1", clock = "all", by_ms = 50},
+      {at_s = 7, do = "recover", scope = "site:a", site = "a", trust_hosts = true},
+    ])",
+                                                "two-hosts.toml")
+                                     .value());
+  EXPECT_GT(report.reads_checked, 0U);
+  EXPECT_EQ(report.order_violations, 0U);
+}
+
 TEST(ScopeWords, ASiteResumesInOrderWithOneServerThatKeptItsTime) {
   for (const DiskFate disk : {DiskFate::kept, DiskFate::empty}) {
     Scenario scenario =

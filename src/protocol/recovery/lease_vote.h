@@ -3,7 +3,7 @@
 // Rebuilds leased spans from the hosts', so that servers which reboot late in a cut go on.
 //
 // A host whose lease has lapsed votes too, for any time. Otherwise hosts that were frozen would be
-// the last with a vote. One that has no lease votes with its base span, so that it can dissent.
+// the last with a vote. One that has no lease votes with a readable base span, and so can dissent.
 
 #include "protocol/recovery/handbacks.h"
 
@@ -17,15 +17,16 @@ class LeaseVote {
     expiries.all.fill(kNoExpiry);
     for (const Scope scope : {Scope::region, Scope::site}) {
       const auto& [time, expiry] = handback.leases[scope];
-      if (time.id == 0 || !plausible(expiry)) continue;
+      if (time.id == 0 || !plausible(expiry)) {
+        if (!is_readable(handback, scope)) expiries[scope] = {};
+        continue;
+      }
       handback.times[scope] = time;
       expiries[scope] = expiry;
       offered_ = true;
     }
     // As in the count of base spans, a readable cluster time decides whose dissent is heard.
-    if (HandedTime& cluster = handback.times.cluster();
-        !plausible(cluster.span) || cluster.span.half_width() > handback.era.refuse)
-      cluster = {};
+    if (!is_readable(handback, Scope::cluster)) handback.times.cluster() = {};
     handback.present.reset();
     if (offered_) votes_.add(handback, now, not_before, /*own_scopes=*/true, expiries);
   }
@@ -37,6 +38,11 @@ class LeaseVote {
   void on_pause(Duration length, LocalTime now) { votes_.on_pause(length, now); }
 
  private:
+  static bool is_readable(const Handback& handback, Scope scope) {
+    const Span& span = handback.times[scope].span;
+    return plausible(span) && span.half_width() <= handback.era_of(scope).refuse;
+  }
+
   Handbacks votes_;
   bool offered_ = false;  // any host has had a leased span
 };

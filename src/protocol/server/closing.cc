@@ -21,8 +21,9 @@ Duration left_to_close(const OldLeases& old, const Permit& permit) {
     lead += permit.setback;
     if (past != Past::dated) by_floor = old.floor + scopes_spread(era) - now;
   }
-  Duration reads_last = old.endless ? beyond_reads(era, now) - now + kLongestHold : kLease;
-  if (past != Past::leased) reads_last = 0ns;
+  // An operator who sees no cluster time may not know of leases, so no word cuts those short.
+  const Duration reads_last =
+      old.endless && past == Past::leased ? beyond_reads(era, now) - now + kLongestHold : kLease;
   const Duration wait = rates.real_per_cluster.most(reads_last + lead);
   return std::max({wait + rates.parting(wait) - old.counted, by_floor, 0ns});
 }

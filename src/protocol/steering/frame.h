@@ -154,7 +154,7 @@ struct Birth {
 // What is known of the leases that a scope may have given in earlier eras.
 enum class Past : uint8_t {
   leased,
-  ended,  // an operator has vouched that none can be read
+  ended,  // an operator has vouched that no span outlasts a lease
   dated,  // and that the date is above all that was read
 };
 
