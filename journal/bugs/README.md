@@ -680,6 +680,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A run of lost packets with a long poll](scopes/seed-71016598.md)
 - [After a lag, each lost reply stopped frames for a second](scopes/seed-71021497.md)
 - [A slow liar in a site of two leaves spans wide for seconds](scopes/seed-91003277.md)
+- [Open: what 2,000 fresh seeds showed with leases](scopes/seeds-from-63000001.md)
 - [At feature level 4, a site's era ignored its hosts' stored frames](scopes/site-era-ignores-the-hosts-frames.md)
 - [A site that reboots in a cut refuses reads in its own scope](scopes/site-that-reboots-in-a-cut-refuses.md)
 - [A slow peer leaves its site's scope unpinned](scopes/slow-peer-unpins-site-scope.md)
