@@ -38,10 +38,13 @@ with World() as w:
     if w.admin("recover", "--yes", "--no-host-survived").returncode:
         sys.exit(2)
     time.sleep(4)
-    check = w.admin("status", "--check")
     change = w.admin("settings", "set", "--poll-ms", 777, "--timeout", 3)
+    # The site's own scope first waits out any lease, which takes at most 15 s.
+    resumed_by = time.monotonic() + 11
+    while (check := w.admin("status", "--check")).returncode and time.monotonic() < resumed_by:
+        time.sleep(0.5)
     verdict(
         check.returncode or change.returncode,
-        f"`recover` exited 0; 4 s later `status --check` exits {check.returncode}, and a change "
+        f"`recover` exited 0; `status --check` exits {check.returncode}, and a change after 4 s "
         f"exits {change.returncode}: {change.stderr.strip()}",
     )
