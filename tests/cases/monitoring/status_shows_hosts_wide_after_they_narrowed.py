@@ -22,7 +22,8 @@ with cluster() as world:
         world.power_off(*EAST)
         time.sleep(20)
         world.start(*EAST)
-    until(lambda: true_width() < MS, 10, "the host did not narrow")
+    # One host can't give the site its time back, so that scope first waits out any lease.
+    until(lambda: true_width() < MS, 15, "the host did not narrow")
     if until(lambda: true_width() > 2 * MS, 10):
         sys.exit(2)
     done = world.admin("status", "--check", "--json")
