@@ -45,6 +45,17 @@ TEST(Host, ARemoteReadNeedsNoAgentButNeedsServers) {
   EXPECT_TRUE(ended(remote("0.2"), 3));
 }
 
+TEST(Host, ARemoteReadTakesItsServersFromTheEnvironment) {
+  const TestCluster cluster;
+  const std::string seed =
+      cluster.admin({"member", "list", "--json"}).json().at("members")[0]["address"];
+  const std::string keys = cluster.dir() / "hosts/a/host.keys";
+  EXPECT_TRUE(ended(run({"/usr/bin/env", "SPANCLOCK_SEEDS=" + seed, "SPANCLOCK_SITE=a",
+                         "SPANCLOCK_HOST_KEYS_FILE=" + keys, program("spanclock"), "now",
+                         "--remote", "--timeout", "60"}),
+                    0, "earliest"));
+}
+
 TEST(Host, WhyAccountsForTheWidthAndNamesASilentServer) {
   TestCluster cluster;
   const auto why = ask("why", cluster.page());

@@ -22,7 +22,7 @@ struct HostOptions {
 struct NowOptions : HostOptions {
   bool utc = false;
   bool remote = false;
-  std::string config = kDefaultAgentConfig;
+  std::string config;  // empty: the library's default
   Duration timeout = 2s;
 };
 

@@ -25,8 +25,8 @@ void add_now(CLI::App& app) {
   auto* remote =
       command.add_flag("--remote", options.remote, "Ask the servers, and trust no local clock")
           ->excludes(page);
-  add_value(command, "--config", "FILE", options.config, "An agent's configuration")
-      ->capture_default_str()
+  add_value(command, "--config", "FILE", options.config,
+            "An agent's configuration [$SPANCLOCK_SEEDS, or /etc/spanclock/agent.toml]")
       ->needs(remote);
   add_duration(command, "--timeout", options.timeout, 1s, "Give up after this long")->needs(remote);
   add_scope(command, options.scope);

@@ -61,10 +61,11 @@ void read_remotely(const NowOptions& options) {
   limit_look_ups(options.timeout / 2);
   std::array<char, 512> reason{};
   spanclock_remote* opened = nullptr;
-  const int error = spanclock_remote_open_scope(options.config.c_str(), options.scope.c_str(),
-                                                &opened, reason.data(), reason.size());
+  const char* config = options.config.empty() ? nullptr : options.config.c_str();
+  const int error = spanclock_remote_open_scope(config, options.scope.c_str(), &opened,
+                                                reason.data(), reason.size());
   if (error == SPANCLOCK_ERR_CONFIG) throw Stop(ExitCode::bad_input, reason.data());
-  stop_on(error, options.config);
+  stop_on(error, "opening the remote clock");
   const std::unique_ptr<spanclock_remote, decltype(&spanclock_remote_close)> remote(
       opened, spanclock_remote_close);
   const int64_t left = std::max<Duration>(deadline - Steady::now(), 0ns).count();

@@ -5,9 +5,10 @@ namespace {
 
 constexpr const char* kGroup = "Setting up";
 
+// Left out of the help, since every new cluster rises to the newest level. Old scripts pass it.
 void add_founding_level(CLI::App& command, std::optional<uint32_t>& level) {
   add_value(command, "--feature-level", "N", level, "The feature level of a new cluster")
-      ->default_str(std::to_string(kFoundingLevel))
+      ->group("")
       ->check(between(kDatedErasLevel, kFeatureLevel));
 }
 

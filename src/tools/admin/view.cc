@@ -390,7 +390,8 @@ std::vector<std::string> source_warnings(const Roster& roster) {
     if (site.votes_only) {
       warnings.push_back(fmt::format(
           "site {} has one server, which only votes: its hosts use another site, and it has no "
-          "scope; give it three servers, or declare it with --unmasked-site",
+          "scope; that suits a tie-breaker, but to give time it needs three servers, or "
+          "--unmasked-site",
           site.name));
     } else if (site.unmasked) {
       warnings.push_back(fmt::format(
