@@ -25,7 +25,7 @@ none](two-sources-or-none.md) and [what broke as it grew](bottlenecks-in-order.m
 | UTC | [an interval for it](utc.md), [clocks behind chronyd](clocks-behind-chronyd.md), [evidence of UTC](evidence-of-utc.md), [the end of leap seconds](the-end-of-leap-seconds.md) |
 | the server process | [threads](server-threads.md), [control port queues](control-port-lanes.md), [reply batching](reply-batching.md), [AF_XDP](af-xdp.md), [leased replies](leased-replies.md), [nothing on the side](nothing-on-the-side.md), [files and interfaces that fail](files-and-interfaces-that-fail.md), [one table of resets](one-table-of-resets.md) |
 | formats | [formats that grow](formats-that-grow.md), [frames in fragments](frames-in-fragments.md), [growing the page](growing-the-page.md), [one release beside this one](one-release-beside-this-one.md), [only beside 0.6.0](only-beside-0.6.0.md) |
-| tools and integrations | [administration](administration.md), [a local cluster](local-cluster.md), [the fleet](a-view-of-the-fleet.md), [what is not seen](what-is-not-seen.md), [evidence for explanations](evidence-for-explanations.md), [ClockBound and NTP](feeds.md), [Kubernetes](kubernetes.md), [the expected half-width](expected-half-width.md), [ClockBound 3's segment](clockbound-shm1.md), [packages that carry the library](packages-that-carry-the-library.md), [hosts that come and go](hosts-that-come-and-go.md), [tokens and their conversion](tokens-and-conversion.md), [zones](zones.md) |
+| tools and integrations | [administration](administration.md), [a local cluster](local-cluster.md), [the fleet](a-view-of-the-fleet.md), [what is not seen](what-is-not-seen.md), [evidence for explanations](evidence-for-explanations.md), [ClockBound and NTP](feeds.md), [Kubernetes](kubernetes.md), [the expected half-width](expected-half-width.md), [ClockBound 3's segment](clockbound-shm1.md), [packages that carry the library](packages-that-carry-the-library.md), [hosts that come and go](hosts-that-come-and-go.md), [tokens and their conversion](tokens-and-conversion.md), [zones](zones.md), [two regions from the manual](two-regions-from-the-manual.md) |
 | ledgers | [checking one](checking-a-ledger.md), [serial and real order](serial-and-real-order.md), [input that was not read](input-that-was-not-read.md), [auditing a day](auditing-a-day.md), [watermarks](watermarks.md), [a fake clock](a-fake-clock.md) |
 | PostgreSQL | [snapshots](snapshots-in-postgres.md), [DDL and replication](postgres-ddl-and-replication.md), [copies of a database](copies-of-a-database.md), [gaps for restarts and old pasts](gaps-for-restarts-and-old-pasts.md), [early release](early-release-in-postgres.md), [ATTACH takes the lock](attach-takes-the-lock.md) |
 | simulation | [sites in parallel](sites-in-parallel.md), [where the time goes](where-the-time-goes.md), [the oracle](the-oracle.md), [what the swarm found](what-the-swarm-found.md), [judging base pins](judging-base-pins.md), [leeway](leeway.md), [a plain judge](a-plain-judge.md), [the old excuses](the-old-excuses.md), [recorded delays](recorded-delays.md), [drawing accidents](drawing-accidents.md), [planted bugs](planted-bugs.md), [a judge that counts every host](a-judge-that-counts-every-host.md), [half-broken networks](partial-faults.md), [the swarm under that judge](the-swarm-under-the-new-judge.md), [aiming the swarm](aiming-the-swarm.md), [checking changed tests](checking-the-changed-tests.md), [the swarm's last percent](the-swarms-last-percent.md) |

@@ -21,7 +21,16 @@ inline sockaddr_in address(const std::string& text) {
 
 class Lines {
  public:
-  explicit Lines(int fd) : fd_(fd) { tcp::switch_on(fd_, IPPROTO_TCP, TCP_NODELAY); }
+  // A lost region closes no connection, so the kernel probes an idle one and breaks it after 3 s of
+  // silence. Otherwise each transfer to that region would keep its local account locked.
+  explicit Lines(int fd) : fd_(fd) {
+    constexpr int kSilenceMs = 3000;
+    tcp::switch_on(fd_, IPPROTO_TCP, TCP_NODELAY);
+    tcp::switch_on(fd_, SOL_SOCKET, SO_KEEPALIVE);
+    tcp::switch_on(fd_, IPPROTO_TCP, TCP_KEEPIDLE);  // 1 s, as is the next
+    tcp::switch_on(fd_, IPPROTO_TCP, TCP_KEEPINTVL);
+    setsockopt(fd_, IPPROTO_TCP, TCP_USER_TIMEOUT, &kSilenceMs, sizeof kSilenceMs);
+  }
   explicit Lines(const sockaddr_in& to)
       : Lines(checked(socket(AF_INET, SOCK_STREAM, 0), "socket")) {
     checked(connect(fd_, reinterpret_cast<const sockaddr*>(&to), sizeof to), "connect");

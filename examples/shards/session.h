@@ -106,6 +106,8 @@ class Session {
                                          : shard_->commit_local(second, first, amount);
       return "local " + text(left) + ' ' + text(got);
     }
+    // Connecting to a lost region takes seconds, so do it before any account is locked.
+    for (const std::string& account : {from, to}) link_to(account);
     const std::string transaction = name_ + '/' + shard_->global_stamp().id.text();
     for (const auto& [account, change] : std::map{std::pair{from, -amount}, {to, amount}}) {
       send("prepare", account, transaction + ' ' + std::to_string(change));

@@ -297,6 +297,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [The jar could be loaded only six times in one JVM](library/java-redeploys-run-out-of-static-tls.md)
 - [Virtual threads used up Java's direct memory](library/java-virtual-threads-direct-memory.md)
 - [Java's writer stayed locked after a stack overflow](library/java-writer-hangs-after-stack-overflow.md)
+- [A lost region stops the other shard's local commits](library/lost-region-locks-local-accounts.md)
 - [A merger under `timeout` lost acknowledged events](library/merger-under-timeout-loses-events.md)
 - [A merger whose reader had stalled ignored every signal](library/merger-with-stalled-reader-ignores-sigterm.md)
 - [A jump of the merger's clocks shut out sound writers](library/mergers-jump-shuts-out-sound-writers.md)
