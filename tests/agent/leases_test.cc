@@ -168,6 +168,29 @@ TEST_F(Leases, AResumeIsNoJumpOfTheHost) {
   EXPECT_LT(held(hosts[0]).unbroken_since, resumed + 20ms);
 }
 
+// Otherwise the hosts that contradicted a vote would have no say in the next.
+TEST_F(Leases, AChallengedHostKeepsItsVoteThroughAResume) {
+  for (FakeServer& server : servers) server.up = false;
+  run(1s);
+  FakeServer& challenger = servers[0];
+  challenger.up = challenger.wants_handback = true;
+  for (FakeServer& server : home()) server.takeover = kExcess;
+  challenger.challenges[Scope::site] = {.ceiling = {.id = id_of("a"), .era = kEra},
+                                        .whole_site = true};
+  run(2s);
+  ASSERT_FALSE(span(hosts[0], Scope::site)) << "it has given its span up";
+
+  challenger.challenges = {};
+  resume(0ns);
+  set_home_up(true);
+  EXPECT_EQ(run(3s).wrong, 0);
+  ASSERT_NE(held(hosts[0]).unbroken_since, ClusterTime{});
+  EXPECT_GT(span(hosts[0], Scope::site).value().half_width(), kExcess);
+  const HandedTime vote = challenger.handbacks.back().times[Scope::site];
+  EXPECT_EQ(vote.id, id_of("a"));
+  EXPECT_LT(vote.span.half_width(), 5ms);
+}
+
 TEST_F(Leases, AReplyThatWaitedPastItsExpiryGivesOnlyItsBaseSpan) {
   start_in_a_cut();
   for (FakeServer& server : home()) {

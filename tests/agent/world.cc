@@ -275,6 +275,7 @@ void World::answer(const Packet& request, Duration arrived) {
   }
   service.own_scopes = service.roster->settings.feature_level == kOwnScopesLevel;
   service.wants_handback = server.wants_handback;
+  service.challenges = server.challenges;
   service.outage = server.outage;
   service.unheard = server.unheard;
   service.changes = server.changes;

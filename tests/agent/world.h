@@ -25,6 +25,7 @@ struct FakeServer {
   bool anchor = false;
   size_t largest_request = kLargestReceived;  // that the path to it carries
   bool wants_handback = false;
+  PerScope<Challenge> challenges;
   Outage outage;
   std::optional<std::vector<ServerId>> unheard;  // as in Service
   ChangeCount changes;
