@@ -23,7 +23,12 @@ void RateSieve::add(const ServedSpan& served) {
   const double ceiling = track.levels.fast(served.span.latest, served.at);
   const double floor = track.levels.slow(served.span.earliest, served.at);
   const bool renews = served.lineage.expiry > track.lineage.expiry;
-  if (ceiling < track.ceiling || floor > track.floor || renews) kept_.push_back(served);
+  const bool binds = ceiling < track.ceiling || floor > track.floor || renews;
+  if (binds) kept_.push_back(served);
+  if (served.lineage.expiry && served.span.earliest > track.passed) {
+    track.passed = served.span.earliest;
+    track.highest = binds ? std::nullopt : std::optional(served);
+  }
   if (renews) track.lineage = served.lineage;
   track.ceiling = std::min(track.ceiling, ceiling);
   track.floor = std::max(track.floor, floor);
@@ -31,6 +36,9 @@ void RateSieve::add(const ServedSpan& served) {
 
 void RateSieve::take(std::vector<ServedSpan>& kept) {
   kept.insert(kept.end(), kept_.begin(), kept_.end());
+  for (const Track& track : tracks_) {
+    if (track.highest) kept.push_back(*track.highest);
+  }
   kept_.clear();
   tracks_.clear();
 }

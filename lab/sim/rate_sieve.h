@@ -25,11 +25,12 @@ struct ServedSpan {
 // Earlier spans and the rate limits confine the time to a corridor. The sieve drops each span that
 // contains the corridor, since any time that passes through the earlier ones passes through that
 // one too. So the spans that it keeps conflict with each other, or with any others, exactly if all
-// of them do.
+// of them do. A resume must lie above the lower edges of all leased spans, so the one with the
+// highest is kept too.
 class RateSieve {
  public:
   void add(const ServedSpan& served);  // in order of time
-  // Appends what it has kept, and starts afresh.
+  // Appends what it has kept, in no order, and starts afresh.
   void take(std::vector<ServedSpan>& kept);
 
  private:
@@ -39,6 +40,8 @@ class RateSieve {
     RateLevels levels;
     double ceiling = std::numeric_limits<double>::infinity();
     double floor = -std::numeric_limits<double>::infinity();
+    ClusterTime passed = ClusterTime::min();  // the highest lower edge, if the spans are leased
+    std::optional<ServedSpan> highest;        // the span with that edge, unless it is kept anyway
   };
 
   Track& track_of(const ServedSpan& served);

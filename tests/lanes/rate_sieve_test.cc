@@ -59,6 +59,27 @@ TEST(RateSieve, WhatItKeepsConflictsExactlyIfAllSpansDo) {
   EXPECT_LT(conflicts, kRounds * 9 / 10);
 }
 
+TEST(RateSieve, AResumeBelowALeasedSpanThatTightenedNothingIsStillAConflict) {
+  const auto served = [](RealTime at, Duration error, Duration half_width, const Lineage& lineage) {
+    const ClusterTime center{at + error};
+    return ServedSpan{.at = at,
+                      .timescale = {.era = {.id = 1, .oscillator_ppm = 100, .slew_ppm = 150},
+                                    .scope = Scope::site},
+                      .span = Span{center, center}.padded(half_width),
+                      .lineage = lineage};
+  };
+  const Lineage leased{.expiry = ClusterTime{10s}};
+  for (const Duration resumed : {4s, 6s}) {
+    RateSieve sieve;
+    sieve.add(served(0s, 0s, 1us, leased));
+    sieve.add(served(5s, 0s, 100ms, leased));
+    sieve.add(served(20s, 1s, 1us, {.unbroken_since = ClusterTime{resumed}}));
+    std::vector<ServedSpan> kept;
+    sieve.take(kept);
+    EXPECT_EQ(conflict_among(kept), resumed < 5s);
+  }
+}
+
 TEST(RateSieve, KeepsFewOfManySpans) {
   Random random(1);
   RateSieve sieve;
