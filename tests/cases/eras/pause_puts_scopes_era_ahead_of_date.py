@@ -34,7 +34,7 @@ with Net([2], hosts=3, burst=1, remote=False, drift=0) as w:
         w.admin("recover", "--yes", "--no-host-survived", "--trust-wall-clocks", t=15)
         leads = {
             k: round(
-                (until(lambda: w.now("ha1", k), 20, w.said)[0] - time.time_ns() - pauses * PAUSE)
+                (until(lambda: w.now("ha1", k), 15, w.said)[0] - time.time_ns() - pauses * PAUSE)
                 / 1e9,
                 1,
             )

@@ -14,16 +14,19 @@ from world import MS, until, verdict
 EAST = "e1", "e2", "e3"
 with cluster() as world:
 
-    def true_width():
+    def true_width(kinds=("cluster", "site")):
         why = json.loads(world.cli("why", "--json", "--page", world.shm / "h-east.page").stdout)
-        return max(scope["half_width_ns"] or 250 * MS for scope in why["scopes"])
+        scopes = [scope for scope in why["scopes"] if scope["kind"] in kinds]
+        return max(scope["half_width_ns"] or 250 * MS for scope in scopes)
 
     if "control" not in sys.argv:
         world.power_off(*EAST)
         time.sleep(20)
         world.start(*EAST)
     # One host can't give the site its time back, so that scope first waits out any lease.
-    until(lambda: true_width() < MS, 15, "the host did not narrow")
+    resumed_by = time.monotonic() + 15
+    until(lambda: true_width(["cluster"]) < MS, 10, "the host did not narrow")
+    until(lambda: true_width() < MS, resumed_by - time.monotonic(), "its site did not narrow")
     if until(lambda: true_width() > 2 * MS, 10):
         sys.exit(2)
     done = world.admin("status", "--check", "--json")

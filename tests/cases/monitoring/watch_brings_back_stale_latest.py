@@ -7,7 +7,7 @@ import shutil
 import sys
 import time
 
-from world import World, until, verdict
+from world import MS, World, until, verdict
 
 OLD, NEW = ["s1", "s2", "s3"], ["s4", "s5", "s6"]
 with World() as w:
@@ -37,14 +37,22 @@ with World() as w:
     until(lambda: w.status().get("steerer"), 15, "the restored servers elect nobody")
     if w.admin("recover", "--yes", "--no-host-survived").returncode:
         sys.exit(2)
+    resumed_by = time.monotonic() + 15  # the site's own scope first waits out any lease
     time.sleep(4)
+    early = w.status()
+    site = early["sites"][0]
+    cluster_is_well = (
+        early["steerer"]
+        and early["answered"] == site["serving"] == len(OLD)
+        and site["half_width_ns"] < 5 * MS
+        and all(wait["why"].startswith("in the scope of site") for wait in early["waits"])
+    )
     change = w.admin("settings", "set", "--poll-ms", 777, "--timeout", 3)
-    # The site's own scope first waits out any lease, which takes at most 15 s.
-    resumed_by = time.monotonic() + 11
     while (check := w.admin("status", "--check")).returncode and time.monotonic() < resumed_by:
-        time.sleep(0.5)
+        time.sleep(0.2)
     verdict(
-        check.returncode or change.returncode,
-        f"`recover` exited 0; `status --check` exits {check.returncode}, and a change after 4 s "
-        f"exits {change.returncode}: {change.stderr.strip()}",
+        not cluster_is_well or check.returncode or change.returncode,
+        f"4 s after `recover`, cluster time is {'well' if cluster_is_well else early}, and a "
+        f"change exits {change.returncode}: {change.stderr.strip()}; within 15 s `status --check` "
+        f"exits {check.returncode}",
     )
