@@ -147,6 +147,33 @@ fault = [{}, {{ at_s = 2.3, do = "jump", target = "nodes:h1,h2,h3", clock = "all
   }
 }
 
+// The same while site a reads by a lease. Its sound host h6 is not heard, and checks the result.
+// The jumped hosts are stopped before their own reads count against the run.
+TEST(Scenarios, NorInTheVoteOnLeasedSpans) {
+  for (const double s3_down_s : {0.3, 2.5}) {
+    const auto scenario = parse_scenario(fmt::format(R"(
+duration_s = 24
+site = [{{ name = "a", servers = 3, hosts = 6 }}, {{ name = "b", servers = 4, hosts = 8 }}]
+link = [{{ between = ["a", "b"], delay_ms = 5, jitter_ms = 0.02 }}]
+load = {{ stamps_per_s = 200, scopes = true }}
+fault = [
+  {{ at_s = 1, do = "isolate", target = "site:a", for_s = 14.15 }},
+  {{ at_s = 14.85, do = "isolate", target = "nodes:h6" }},
+  {{ at_s = 14.85, do = "kill", target = "nodes:s1,s2,s4,s5,s6,s7", reboot = true, for_s = 0.3 }},
+  {{ at_s = 14.85, do = "kill", target = "nodes:s3", reboot = true, for_s = {} }},
+  {{ at_s = 15.08, do = "jump", target = "nodes:h1,h2,h3,h4", clock = "all", by_ms = -12 }},
+  {{ at_s = 19.7, do = "kill", target = "nodes:h1,h2,h3,h4" }},
+])",
+                                                     s3_down_s),
+                                         "leased-dissenter.toml");
+    ASSERT_TRUE(scenario) << scenario.error();
+    EXPECT_THAT(simulate(*scenario).failures,
+                testing::Each(testing::AnyOf(StartsWith("growth_violations"),
+                                             StartsWith("a sound host reported"))))
+        << "s3 is down for " << s3_down_s << " s";
+  }
+}
+
 // All servers reboot, and most hosts of site a jump alike. Sound ones there are challenged.
 TEST(Scenarios, NearHostsThatJumpedAlikeLoseWheneverTheirServersReturn) {
   constexpr const char* kNine = R"(target = "nodes:h1,h2,h3,h4,h5,h6,h7,h8,h9", by_ms = -7)";

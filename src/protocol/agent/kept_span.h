@@ -5,6 +5,7 @@
 #include <array>
 #include <optional>
 
+#include "common/time/lease.h"
 #include "protocol/agent/report.h"
 #include "protocol/client/ballot.h"
 
@@ -24,11 +25,12 @@ struct KeptSpan {
   // A challenge doesn't show that a span is wrong, so this stays the host's vote, until news
   // contradicts it or is as narrow, or the challenger has lost the time.
   std::optional<Estimate> before_challenge;
-  std::array<LocalTime, 2> bettered{};  // when each edge last was
-  Estimate matched;                     // the last news that came close to both edges
-  uint8_t sliding_rounds = 0;           // left, in which it slides toward the news
-  std::optional<Trail> trail;           // that came with the last news
-  std::optional<HeldLease> lease;       // of `held`. The two spans from before are base spans
+  std::optional<Leased> leased_before_challenge;  // likewise, in the vote on leased spans
+  std::array<LocalTime, 2> bettered{};            // when each edge last was
+  Estimate matched;                               // the last news that came close to both edges
+  uint8_t sliding_rounds = 0;                     // left, in which it slides toward the news
+  std::optional<Trail> trail;                     // that came with the last news
+  std::optional<HeldLease> lease;  // of `held`. The two spans from before are base spans
   // The last leased span, until news has come that could show it wrong. It narrows nothing.
   std::optional<Estimate> lapsed;
   ClusterTime lapsed_expiry;
@@ -52,6 +54,8 @@ struct KeptSpan {
   // What a server is handed back, which is of the host's own site if `home`. A challenged span
   // stands even before this scope has another, if the server can weigh it by the cluster's.
   const std::optional<Estimate>& vote(bool home, bool reads_cluster) const;
+  // The same for leased spans, even if the last has lapsed.
+  std::optional<Leased> leased_vote() const;
   // The counter may have stood still for so long.
   void raise(Duration lost);
   // Before news is taken, which is from another site if `away`. `needed` is when a server last

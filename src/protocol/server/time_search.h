@@ -55,8 +55,11 @@ class TimeSearch {
   const std::vector<HostGroup>& sampled() const { return handbacks_.sampled(); }
 
  private:
-  void take_leases(const Handbacks::Known& known, TimeState& state, LocalTime now);
-  void take(const Handbacks::Agreed& agreed, TimeState& state, LocalTime now);
+  void take_leases(const Handbacks::Known& known, bool was_contested, TimeState& state,
+                   LocalTime now);
+  void take(const Handbacks::Agreed& agreed, bool was_contested, TimeState& state, LocalTime now);
+  void note_contest(const Handbacks::Agreed& agreed, Scope scope, const TimeState& state,
+                    LocalTime now);
 
   LocalTime began_;
   LocalTime since_;        // the search's time counts from here
