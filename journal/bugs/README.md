@@ -4,6 +4,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## eras
 
+- [Half of the anchors put a new era a day ahead](eras/anchors-wall-clocks-date-the-era.md)
 - [A backup that missed a longer takeover sent stamps back](eras/backup-misses-longer-takeover.md)
 - [A restored backup sent stamps back](eras/backup-misses-waited-eras.md)
 - [Reads resumed, wrong, once clocks that had gone back caught up](eras/clocks-back-reads-resume-wrong.md)
@@ -647,6 +648,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## scopes
 
+- [A gap made scopes forget an operator's word](scopes/a-gap-forgot-an-operators-word.md)
 - [An operator's word cut a scope's leases short](scopes/a-word-cut-leases-short.md)
 - [`recover` gave up the step to level 4](scopes/all-disks-go-back-past-level-4.md)
 - [Another site's lost change took a host's region away](scopes/another-sites-lost-change-takes-the-region.md)
@@ -660,10 +662,13 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A site that comes or goes widens other sites' own scopes](scopes/far-site-widens-other-sites-scopes.md)
 - [Hosts took up to 38 s to join a new region](scopes/host-site-slow-to-join-region.md)
 - [Hosts and remote reads stayed with sites that lacked their region](scopes/hosts-stay-with-sites-that-lack-their-region.md)
+- [A later vote narrowed a contested lease](scopes/later-vote-narrows-a-contested-lease.md)
 - [A brisk scope's new era began below its last](scopes/lead-of-a-brisk-scope.md)
 - [A cluster at feature level 4 could be raised to level 5](scopes/level-4-raised-to-base-pins.md)
 - [Long holds beside a low refusal limit left sites with no time](scopes/long-holds-leave-scopes-no-time.md)
+- [One wide span cost a site its next era](scopes/one-wide-span-raises-a-floor.md)
 - [A permit spares too little for a pin's hold](scopes/permit-spares-too-little-for-a-hold.md)
+- [Hosts that a server could refute gave it a lease](scopes/refuted-hosts-hand-back-a-lease.md)
 - [Hosts never found their region among more than eight sites](scopes/region-beyond-eight-sites-never-found.md)
 - [A region that comes back starts wide](scopes/region-that-comes-back-starts-wide.md)
 - [A restart beside a cut leaves a scope wide](scopes/restart-beside-a-cut-leaves-a-scope-wide.md)
@@ -682,6 +687,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [After a lag, each lost reply stopped frames for a second](scopes/seed-71021497.md)
 - [A slow liar in a site of two leaves spans wide for seconds](scopes/seed-91003277.md)
 - [Open: what 2,000 fresh seeds showed with leases](scopes/seeds-from-63000001.md)
+- [Every scope waited out one site's slow wall clocks](scopes/setback-by-the-anchors-lead.md)
 - [At feature level 4, a site's era ignored its hosts' stored frames](scopes/site-era-ignores-the-hosts-frames.md)
 - [A site that reboots in a cut refuses reads in its own scope](scopes/site-that-reboots-in-a-cut-refuses.md)
 - [A slow peer leaves its site's scope unpinned](scopes/slow-peer-unpins-site-scope.md)

@@ -390,5 +390,16 @@ TEST(Decide, CountsAnOperatorsDurationAsWaited) {
   EXPECT_EQ(step(1h, [](Scene& scene) { scene.stall.drifted = true; }), whole_wait);
 }
 
+TEST(Decision, ANamedTimeThatAFrameRefutesSaysNothingOfScopes) {
+  const auto link_with = [](Duration named) {
+    Scene scene(1h, 1h);
+    no_host(scene);
+    scene.stall.not_before = kCut + named;
+    return std::get<BeginEra>(scene.step()).link;
+  };
+  EXPECT_EQ(link_with(1s), BeginEra::Link::named_time);
+  EXPECT_EQ(link_with(-1s), BeginEra::Link::none);
+}
+
 }  // namespace
 }  // namespace sc

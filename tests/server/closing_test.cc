@@ -34,16 +34,20 @@ TEST_F(Closing, InANewEraTheClustersTimeMustPassTheFloor) {
   old.counted = 1h;
   old.floor = kNow + 30s;
   EXPECT_GT(left(), 30s);
-  permit.past = Past::dated;
-  EXPECT_EQ(left(), 0ns);
 }
 
-TEST_F(Closing, ALeadThatTheNewEraHasLostIsWaitedOut) {
-  permit.near_at.reset();
+TEST_F(Closing, AWordStandsInForDisksButNotForFramesThatVotersRemember) {
+  permit.past = Past::ended;
+  old.counted = 1h;
+  old.floor = kNow + 30s;
+  EXPECT_EQ(left(), 0ns);
+  old.remembered = true;
+  EXPECT_GT(left(), 30s);
+}
+
+TEST_F(Closing, WhatNewErasMayHavePutTheTimeBackByIsWaitedOut) {
   permit.setback = 5min;
   EXPECT_GE(left(), 5min + kLease);
-  permit.past = Past::dated;
-  EXPECT_GE(left(), 5min);
 }
 
 TEST_F(Closing, SpansWithNoExpiryTakeTheWaitForAnEra) {

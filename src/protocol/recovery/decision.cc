@@ -46,6 +46,7 @@ struct Way {
   ClusterTime date;
   ClusterTime bound;  // the era begins at the later of the two
   std::vector<Objection> objections;
+  BeginEra::Link link = BeginEra::Link::none;
 
   // For how long this objection holds the era back, from now.
   Duration left_by(const Objection& objection) const {
@@ -96,16 +97,23 @@ class Outlook {
     const Word word = stall_->word;
     const Duration settles_in = settling(own_.era) - *stall_->vouched;
     if (word == Word::never_ran) return {.bound = bound_};
-    if (stall_->not_before && !name_is_refuted())
-      return {settles_in, own_.date, *stall_->not_before + read_excess(own_.era)};
+    if (stall_->not_before && !name_is_refuted()) {
+      return {.wait = settles_in,
+              .date = own_.date,
+              .bound = *stall_->not_before + read_excess(own_.era),
+              .link = BeginEra::Link::named_time};
+    }
     if (word == Word::hosts_gone_no_backups && can_trust_walls())
       return relying_on(word, settles_in);
     if (word == Word::hosts_gone_no_backups || word == Word::hosts_gone_undated) {
       const auto files = hosts_stored_later_frames(*stall_, own_);
       return {0ns, own_.date, std::max(bound_, files ? *files->until : bound_)};
     }
-    if (word == Word::hosts_gone_walls_right && can_trust_walls())
-      return relying_on(word, settles_in + gain_);
+    if (word == Word::hosts_gone_walls_right && can_trust_walls()) {
+      Way way = relying_on(word, settles_in + gain_);
+      way.link = BeginEra::Link::wall_clocks;
+      return way;
+    }
     const Way on_word = without_hosts(settles_in);
     return borne_out() && on_word.left() < waiting.left() ? on_word : waiting;
   }
@@ -230,7 +238,7 @@ Step decide(const Frame& last, const Settings& settings, const Stall& stall) {
   const Outlook outlook(last, settings, stall);
   const Way way = outlook.quickest_way();
   if (way.left() > 0ns) return wait_on(way, outlook, stall);
-  return hosts_on_their_way ? Step{Listen{}} : BeginEra{std::max(way.date, way.bound)};
+  return hosts_on_their_way ? Step{Listen{}} : BeginEra{std::max(way.date, way.bound), way.link};
 }
 
 Duration least_wait_for_era(const Settings& settings) {

@@ -20,7 +20,15 @@ struct GoOn {};
 // What is missing may come at any moment, so there is nothing to tell an operator yet.
 struct Listen {};
 struct BeginEra {
+  // What an operator has vouched for, beyond the reads of the last era.
+  enum class Link : uint8_t {
+    none,
+    wall_clocks,  // they have carried its time on to `start`
+    named_time,   // no scope's time has passed `start`
+  };
+
   ClusterTime start;  // above all reads of earlier eras
+  Link link = Link::none;
 };
 using Step = std::variant<GoOn, Listen, Wait, BeginEra>;
 

@@ -48,12 +48,14 @@ ClusterTime reach_of(const Frame& last, const std::vector<ProbeReply>& replies,
   for (const ProbeReply& reply : replies) {
     if (reply.era != last.era) continue;
     // No lost pin's lower edge is above this, which is all that a horizon is compared with.
-    if (const auto& near = reply.report.near_wider; near && !reply.report.times.cluster().span())
+    const auto& near = reply.report.near_wider;
+    const ClusterTime most = near ? std::min(near->lowest_latest, furthest) : furthest;
+    if (near && !reply.report.times.cluster().span())
       reach = std::max(reach, near->lowest_latest + 2 * hold);
     for (const Knowledge& known : reply.report.times.all) {
       // By all of a server's estimates together, since one may still cover a long wall step.
       if (const auto span = known.span())
-        reach = std::max(reach, std::min(span->latest, furthest) + 2 * hold);
+        reach = std::max(reach, std::min(span->latest, most) + 2 * hold);
     }
   }
   return reach;

@@ -167,7 +167,9 @@ std::optional<TetherRequest> birth_of(ScopeKey key, const ScopeReports& reports,
   };
   for (const ScopeKey wider : {region_of(key, roster->settings), kClusterKey}) {
     const WiderTimes times{spans_of(kClusterKey), wider, spans_of(wider)};
-    if (auto born = first_pins(key, reports.replies(), times, permit, roster, make)) return born;
+    auto born = first_pins(key, reports.replies(), times, permit, roster, make);
+    // If the frame with these pins is lost, `permit.near_at` must hold for them too.
+    if (born && (born->near_at || !permit.near_at)) return born;
   }
   return std::nullopt;
 }

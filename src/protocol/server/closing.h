@@ -12,9 +12,10 @@ namespace sc {
 
 // What a steerer knows of the leased pins that it or any rival may have made.
 struct OldLeases {
-  Duration counted{};  // by a sound counter, since after the last of them
-  ClusterTime floor;   // above their expiries, as far as the voters' memories or disks show
-  Span cluster;        // its time now, by a sound anchor
+  Duration counted{};       // by a sound counter, since after the last of them
+  ClusterTime floor;        // above their expiries, as far as the voters' memories or disks show
+  bool remembered = false;  // that is from their memories
+  Span cluster;             // its time now, by a sound anchor
   // Spans that release 0.6.0 gave at feature level 4 may still be read. Those have no expiry.
   bool endless = false;
 };

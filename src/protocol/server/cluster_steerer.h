@@ -59,8 +59,8 @@ class ClusterSteerer final : private Mandate {
                                            const std::vector<ProbeReply>& replies);
   bool lacks_a_running_site(const std::vector<ProbeReply>& replies) const;
   bool awaits_sites(const Frame& first, const std::vector<ProbeReply>& replies);
-  void add_permits(const History& history, const std::vector<ProbeReply>& replies, bool founding,
-                   Frame& frame, Mail& out);
+  void add_permits(const History& history, const std::vector<ProbeReply>& replies,
+                   const BeginEra* founding, Frame& frame, Mail& out);
 
   Quorum* quorum_;
   const std::shared_ptr<const Roster>* roster_;

@@ -155,21 +155,20 @@ struct Birth {
 enum class Past : uint8_t {
   leased,
   ended,  // an operator has vouched that no span outlasts a lease
-  dated,  // and that the date is above all that was read
 };
 
 struct ListedScope {
   ScopeKey key;
   std::optional<Tether> tether;
   std::optional<Birth> birth;  // for a while after it
-  Duration setback{};  // by which this era's lead over the wall clocks is less than the last one's
+  Duration setback{};  // by which new eras may have put the cluster's time back since `near_at`
   std::optional<Past> past;  // until its birth, if it is older than the era
-  // At or after this time of the cluster, the scope's lay within `scopes_spread` of that.
+  // At or after this time of the cluster, the scope's led that by at most `scopes_spread`.
   std::optional<ClusterTime> near_at;
 
   void fields(auto& visit) { visit(key, tether, birth, later(past, near_at, setback)); }
   bool valid() const {
-    return setback >= 0ns && setback < kLargestDuration / 8 && past <= Past::dated &&
+    return setback >= 0ns && setback < kLargestDuration / 8 && past <= Past::ended &&
            plausible(near_at.value_or(ClusterTime{}));
   }
 };

@@ -54,7 +54,10 @@ void allow_for_gap(const Frame& last, Frame& next) {
 
 // `lapsed` is past the expiry of every earlier permit.
 void take_request(const TetherRequest& request, ClusterTime lapsed, ListedScope& scope) {
-  scope.near_at = std::max(scope.near_at, request.near_at);
+  if (request.near_at > scope.near_at) {
+    scope.near_at = request.near_at;
+    scope.setback = 0ns;
+  }
   if (!scope.tether || scope.tether->wider != request.wider) {
     scope.tether = {.wider = request.wider, .grant = request.grant, .ties_from = lapsed};
     return;
@@ -127,27 +130,21 @@ Permit permit_in(const Frame& frame, ScopeKey key) {
                 .setback = listed.setback};
 }
 
-void list_old_scopes(Past past, Duration setback, const Roster& roster, const ScopeTable& table,
-                     Frame& first) {
+void list_old_scopes(Past past, const Roster& roster, const ScopeTable& table, Frame& first) {
   std::set<ScopeKey> keys = scopes_in(roster);
   for (const ScopeEntry& entry : table.entries) keys.insert(entry.key);
   if (keys.size() > kMostListedScopes) {
     first.has_every_scope = false;
     return;
   }
-  for (const ScopeKey key : keys)
-    first.permits->scopes.push_back({.key = key, .setback = setback, .past = past});
+  for (const ScopeKey key : keys) first.permits->scopes.push_back({.key = key, .past = past});
 }
 
 void take_birth(const TetherRequest& request, Frame& next) {
   const Tether tether{.wider = request.wider, .grant = request.grant, .bound = request.grant};
-  const Duration setback = request.near_at ? 0ns : permit_in(next, request.key).setback;
   std::erase_if(next.permits->scopes, [&](const auto& scope) { return scope.key == request.key; });
-  next.permits->scopes.push_back({.key = request.key,
-                                  .tether = tether,
-                                  .birth = request.birth,
-                                  .setback = setback,
-                                  .near_at = request.near_at});
+  next.permits->scopes.push_back(
+      {.key = request.key, .tether = tether, .birth = request.birth, .near_at = request.near_at});
 }
 
 void renew_permits(const History& history, const std::vector<TetherRequest>& requests,

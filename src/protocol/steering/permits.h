@@ -45,7 +45,7 @@ struct Permit {
   }
   bool valid() const {
     return plausible(mark) && hold >= 0ns && hold <= kLongestHold && offset >= 0ns &&
-           padding >= offset && padding < 24h && past <= Past::dated && setback >= 0ns &&
+           padding >= offset && padding < 24h && past <= Past::ended && setback >= 0ns &&
            setback < kLargestDuration / 8 && plausible(near_at.value_or(mark));
   }
 };
@@ -104,8 +104,7 @@ struct TetherRequest {
 };
 
 // In an era's first frame: these scopes may have steered on alone, and so must close their leases.
-void list_old_scopes(Past past, Duration setback, const Roster& roster, const ScopeTable& table,
-                     Frame& first);
+void list_old_scopes(Past past, const Roster& roster, const ScopeTable& table, Frame& first);
 // Lists an unborn scope with the request's first pins.
 void take_birth(const TetherRequest& request, Frame& next);
 // Gives the frame that was made of `history` its permits and its padding.
