@@ -22,4 +22,19 @@ although the site still has no time until the cut heals: the judge doesn't ask f
 A sixth, `replacing_a_dead_server_ends_the_sites_scope`, ended right three times of three on real processes, and left too.
 Two rows had no case and described only feature level 4, and were deleted. Two sentences still said that a site which is cut off widens in its own scope, in `how-it-works.md` and `deployment.md`.
 
-**Left.** `safety.md` beyond its opening, the table of assumptions in `guarantees.md`, and `internals/hosts.md` still read as they did. *Floor*, *witness* and *claim* still have several meanings.
+## A second pass
+
+A model [deployed two regions from the manual](two-regions-from-the-manual.md), and then read every page but the safety argument and the measurements.
+It ran the commands of the pages on deployment and configuration, and compared the manual's options, alerts, errors, metrics and JSON keys with the programs'. Those had one stale entry: a header for a channel that is gone.
+The PostgreSQL, Kubernetes, XDP and UTC pages were only read.
+
+| problem | what changed |
+| --- | --- |
+| Five cells of the guarantees had over 50 words, and one had four conditions in two sentences. | Three assumptions became sections, with the problem first. `tests/docs/check_prose.py` now fails on such a cell, and on an old release's number. |
+| The changelog had grown by a line for each commit. It listed large fleets twice, and fixes to features that are new in the same release. | It compares only the two releases. It gained three rows for those who read a site's scope: the 13 s of refusal, the steps of its time, and its voters. |
+| The extension's versions 1 to 4 ran through the page on PostgreSQL. | They moved to the page on upgrades. |
+| *Witness* was a clock and a site, *oscillator* a crystal and a run of a counter, and *floor* a delay and a bound on an era. *Word* and *claim* were one thing. | The manual says tie-breaker, run, lower bound and claim. |
+| The guarantees left out two things that the code did by design. | They now say that a host falls back from a lease at once, and that a region which is made again refuses reads for 15 s. |
+
+**Left.** *Margin*, *seed*, *offset* and *claim* each keep a second meaning, because an option or an output uses it: `margin_ns` and `--margin-ms`, a simulation's seed, the offset from UTC, and a ledger's claimed order.
+Messages and the code still say *word*. The pages grew again, since nearly every corner case is a limit that still holds.
