@@ -1,7 +1,7 @@
 """check.py [-v] FOLDER...: judges records of load.py against the promises. Exit 1 if one is broken.
 FORGE=order|width|refusal|epoch|stale|member|setting|steerer|era|unsaved|lag|retired|utc|no_utc
-or window|late|false_window|evicted|floor changes the record in memory first, to show that the
-check can fail."""
+or window|late|false_window|evicted|floor|resume changes the record in memory first, to show that
+the check can fail."""
 import bisect
 import collections
 import itertools
@@ -97,6 +97,9 @@ def judge(d):
             steady[-1]["doubts"] = dict.fromkeys(hosts, 99)
         if FORGE == "evicted":
             [e["members"].pop() for e in of("recovered")]
+        if FORGE == "resume":
+            at = episodes[-1]["b"] + 16 * S
+            log.append({"what": "countdown", "a": at, "b": at, "scopes": ["a"]})
         if FORGE == "floor":
             [e.update(us=1) for e in of("floor")]
 
@@ -126,13 +129,43 @@ def judge(d):
                 + "; ".join(story(t))[:900]
             )
 
+    def counted_down(host, scope, since, until=0):
+        """Whether `status` counted down a wait of this scope then, or in the 3 s before."""
+        name = site[host] if scope == "site" else scope
+        return any(
+            name in x["scopes"] and since - 3 * S < x["b"] and x["a"] < max(since, until)
+            for x in of("countdown")
+        )
+
+    def falls_back(host, e):
+        """On its base span: after 9 s of widening, or to under 5 ms as its agent is stopped."""
+        stopped = any(
+            x["do"] == "term" and host in x["nodes"] and 0 < e["t"] - x["a"] < S // 2
+            for x in of("fault")
+        )
+        lapsed = e["other"] > 350e-6 * 8 * S
+        return e["scope"] != "cluster" and (lapsed or stopped and e["other"] + e["by"] < 5e6)
+
+    # C37: a scope waits for its leases only if it may have lost something, and for 15 s at most.
+    for ep in episodes:
+        waits = [x for x in of("countdown") if episode(x["a"]) is ep]
+        c["episodes_with_a_resume"] += bool(waits)
+        if waits and waits[-1]["a"] > ep["b"] + 15 * S:
+            bad("C37_long_wait", waits[-1]["a"], waits[-1]["scopes"])
+        causes = "kill", "jump", "member", "regions", "unmask", "unsaving"
+        if waits and not any(x["what"] in causes and ep["a"] <= x["a"] <= ep["b"] for x in log):
+            bad("C37_needless_wait", waits[0]["a"], waits[0]["scopes"])
     # Order, commit waits, ids, rates, growth and the refusal limit: the recorder judged every read.
     # Order again here, on its sample.
     own = collections.defaultdict(list)
     [own[e["node"]].append(e["a"]) for e in of("jump") + of("reboot")]
     for e in map(json.loads, open(d / "bad.jsonl")):
         who = hosts[e["who"]] if e["who"] < 200 else "remote"
-        if not (
+        if e["kind"] == "growth" and falls_back(who, e):
+            c["fallbacks_on_base_spans"] += 1
+        elif e["kind"] in ("too_slow", "too_fast") and counted_down(who, e["scope"], e["t"]):
+            c["steps_at_a_resume"] += 1
+        elif not (
             e["kind"] == "growth"
             and any(min(e["t"] - 3 * S, episode(e["t"])["a"]) < t < e["t"] for t in own[who])
         ):
@@ -234,7 +267,8 @@ def judge(d):
         bad("U1_misses_utc", r[1], hosts[r[0]], r[3] / 1e6)
     # Width and liveness: from 3 s after anything last changed, every read that is owed succeeds and
     # is under 5 ms, plus exception 2.
-    excess = (0, t0)
+    excess = offset = (0, t0)
+    widest = 0
     elected = [e for e in ev if e["kind"] == "elected"]
     for e in steady:
         ms, up, cut, ep = e["members"], set(e["up"]), {tuple(p) for p in e["cut"]}, episode(e["a"])
@@ -276,6 +310,11 @@ def judge(d):
         left += new
         if not hold:
             excess = (left, e["a"] + 3 * S)
+        # A resume adds the cluster's half-width and an offset, of its whole width at its widest.
+        widest = max([widest, *((v[1] or 0) / 1e6 for v in e.get("states", {}).values())])
+        if any(ep["a"] < x["a"] < e["b"] for x in of("countdown")):
+            offset = (3 * widest + left, e["b"])
+        resumed = max(offset[0] - 0.05 * (e["a"] + 3 * S - offset[1]) / S, 0)
         if any(a < e["b"] and b > e["a"] for a, b in stalls):
             c["windows_skipped_for_stalls"] += 1
             continue
@@ -312,6 +351,8 @@ def judge(d):
                     and k == 3
                 ):
                     continue
+                if counted_down(h, name, e["a"] + 3 * S, e["b"]):
+                    continue
                 r = win[(win[:, 0] == i) & (win[:, 1] == k) & (win[:, 3] < e["b"])]
                 c["bound_reads"] += len(r)
                 if i < 200 and not len(r) and len(win):
@@ -325,6 +366,7 @@ def judge(d):
                 half = half.max() if i < 200 else half.min()
                 far = world["rtt_ms"] * (not serves(x)) / 2
                 limit = 5 + far + left + (bool(left) and k and world["rtt_ms"] / 2 + 1)
+                limit = max(limit, resumed * bool(k))
                 if half >= limit:
                     worst[h, name] = f"{half:.2f} ms, limit {limit:.2f}"
                 elif half >= 5:
@@ -343,13 +385,14 @@ def judge(d):
         ) and not any(e["a"] + 2 * S < t < e["b"] for t in late):
             bad("B7_takeover_with_nothing_new", e["a"], e["kind"], late_ones)
         if "states" in e:
-            if not e["steerer"] or e["waits"]:
+            waits = [x for x in e["waits"] or [] if not x["why"].endswith("may have leased")]
+            if not e["steerer"] or waits:
                 bad("C37_not_back", e["a"], e["steerer"], e["waits"])
             elif odd := {
                 n: v for n, v in e["states"].items() if v[0] not in ("steering", "following")
             }:
                 bad("C32_member_not_back", e["a"], odd)
-            elif e["check"] and not worst and not left:
+            elif e["check"] and not (worst or left or e["waits"] or resumed >= 5):
                 bad("O7_check_fails", e["a"], e["check_said"][-400:])
     for e in of("narrow"):
         c["max_s_to_narrow"] = max(c["max_s_to_narrow"], round(3.5 + (e["b"] - e["a"]) / S, 1))

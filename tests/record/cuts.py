@@ -1,6 +1,7 @@
 """cuts.py SEED SECONDS FOLDER: a site is cut off, alone or with its region,
 harmed in the cut, and healed. It records all that programs are told, and judges that.
-CUT_S=900 makes each cut last that long, with faults all through it.
+CUT_S=900 makes each cut last that long, with faults all through it. POWER_CUTS=1 ends each
+with a power cut, as CUT_S does.
 FORGE=width|refusal|era|rivals|utc|window|rate changes the record first, and FORGE_NS=30000000 the
 reads, to show that each check can fail. CHRONYD=PROGRAM adds references for UTC."""
 
@@ -26,6 +27,9 @@ LEASE_S, RESUMES_IN_S = 10, 15
 SCOPES = ["cluster", "site", "r1"]
 R = random.Random(SEED)
 SHAPE = [[3, 2, 2], [3, 2, 5], [4, 2, 3], [3, 3, 3]][SEED % 4]
+POWER_CUTS = "POWER_CUTS" in os.environ
+if POWER_CUTS:  # so that the cluster outlives its region
+    SHAPE[2] = SHAPE[0] + SHAPE[1] + 1
 # With the second, cluster time is refused within a cut.
 REFUSE_MS = R.choice([250, 12])
 os.environ["STREAMS"] = "1"
@@ -34,6 +38,7 @@ bound: list[tuple[int, int, str]] = []  # from, until, scope
 region_splits: list[tuple[int, int]] = []
 reboots: list[tuple[int, str]] = []
 power_cuts: list[int] = []
+unheard: list[str] = []
 story: list[tuple[int, str]] = []
 broken: list[tuple[int, str]] = []
 utc_reads: list[list[int]] = []
@@ -128,11 +133,26 @@ def host_jumps() -> None:
     w.mute(host, 0)
 
 
+def flap() -> None:
+    """The cut heals for moments, which may be too short for a base pin."""
+    for _ in range(R.randint(2, 6)):
+        w.heal()
+        sleep(R.choice([0.03, 0.1, 0.5]))
+        w.cut(inside)
+        sleep(R.choice([0.1, 0.6, 2]))
+
+
 def lose_power() -> None:
-    """The wall clocks may come back fast. The scopes have no time until the cut heals."""
-    dead = [node for node in inside if node in w.procs]
+    """The disks may come back old or empty, and the wall clocks fast. A host may run on, unheard.
+    The scopes have no time until the cut heals."""
+    unheard[:] = R.sample(hosts, R.choice([0, 1, 1]))
+    w.cut(unheard)
+    dead = [node for node in inside if node in w.procs and node not in unheard]
     w.off(*dead)
     power_cuts.append(raw())
+    counts[disks := R.choice(["kept_disks", "old_disks", "empty_disks"])] += 1
+    for server in servers * (disks != "kept_disks"):
+        w.disk(server, backups[server] if disks == "old_disks" else None)
     sleep(R.choice([0, 2]))
     by = R.choice([0, 2, 60]) * S
     for node in dead:
@@ -142,7 +162,7 @@ def lose_power() -> None:
 
 
 HARMS: list[Callable[[], None]] = [crash_steerer, pause_steerer, reboot_a_host, replay, lie]
-HARMS += [strand_steerer, reboot_servers, host_jumps]
+HARMS += [strand_steerer, reboot_servers, host_jumps, flap]
 
 
 def read_utc() -> None:
@@ -216,7 +236,7 @@ def harms() -> Iterator[Callable[[], None]]:
     while raw() < cut_at + CUT_S * S:
         yield R.choice([*HARMS, look_at_status])
     # The site can't get over either of these in a cut.
-    last = lose_power if CUT_S else R.choice([None, lose_a_disk, lose_power])
+    last = lose_power if CUT_S or POWER_CUTS else R.choice([None, lose_a_disk, lose_power])
     # If most servers lost power, the cluster itself might have no time to resume from.
     most_inside = 2 * len(set(inside) & set(w.core)) >= len(w.core)
     if last and not (last is lose_power and most_inside):
@@ -265,6 +285,9 @@ with Rig(
     over = threading.Event()
     for reference in references:
         w.add_reference(reference)
+    fast_inside = R.choice([-99.9, 99.9])  # so that a scope's time parts from the cluster's
+    for node in w.servers + w.hosts:
+        w.rate(node, fast_inside if w.site[node] == "a" else -fast_inside)
     w.up()
     if references:
         w.admin("settings", "set", "--utc-references", ",".join(references), t=15)
@@ -288,9 +311,12 @@ with Rig(
         story.append((raw(), "heal"))
         counts["cuts"] += 1
         w.heal()
+        w.cut(unheard)
         region_splits += [(cut_at, raw())] * ("r1" not in kept)
         if harm is lose_power:
             sleep(RESUMES_IN_S - 3)
+            unheard.clear()
+            w.heal()
         expect_narrow()
         if not until(lambda: all(w.now(host, scope) for host in hosts for scope in SCOPES), 3):
             broken.append((raw(), f"a scope is not back: {w.cli('status').stdout[-900:]}"))

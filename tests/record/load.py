@@ -11,6 +11,7 @@ import collections
 import itertools
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess as sp
@@ -109,9 +110,17 @@ with Rig(
             **k,
         )
 
+    def countdowns():
+        """The sites and regions whose waits for their leases `status` counts down."""
+        a, waits = raw(), w.status().get("waits") or []
+        found = (re.match(r"in the scope of \w+ (\w+),", x["why"]) for x in waits if x["left_ns"])
+        if scopes := [match[1] for match in found if match]:
+            w.note("countdown", a, scopes=scopes)
+        return scopes
+
     def poller():
         while not over:
-            w.status()
+            countdowns()
             sleep(0.4)
 
     def utc_reader():
@@ -168,7 +177,8 @@ with Rig(
                 rebooted.update(ns)
             if disk:
                 tags.add("disk")
-                [w.disk(n, R.choice(olds[n] or [None]) if disk == "old" else None) for n in ns]
+                for n in set(ns) & set(servers):
+                    w.disk(n, R.choice(olds[n] or [None]) if disk == "old" else None)
 
         def undo():
             for n in R.sample(ns, len(ns)):
@@ -241,6 +251,13 @@ with Rig(
 
     def f_disk():
         return stop([pick()], how(), R.choice(["old", "empty"]))
+
+    def f_site_disks():  # a power cut, of a site that holds under half of the cluster's disks
+        x = R.choice(sites)
+        if 0 < 2 * len(site_servers(x)) < len(members):
+            return stop(real(x), "off", R.choice(["old", "empty"]))
+
+    f_site_disks2 = f_site_disks
 
     def f_hosts():
         return stop(some(hosts), how())
@@ -976,6 +993,28 @@ with Rig(
             h, k = max(bad, key=bad.get).split(":")
             w.note("look", when=what, wide=bad, status=w.cli("status", t=1).stdout, why=w.why(h, k))
 
+    def calm_window(a):
+        sleep(3.05)
+        st = w.status()
+        look("calm")
+        c = w.cli("status", "--check", "--servers-only", t=1)
+        sleep(0.4)
+        snap(
+            "steady",
+            a=a,
+            kind="calm",
+            steerer=st.get("steerer"),
+            floors=st.get("settings", {}).get("floors"),
+            doubts={h: w.window(h, "cluster")[0] for h in hosts},
+            waits=st.get("waits"),
+            states={
+                m["name"]: [m["state"], m.get("half_width_ns")] for m in st.get("members", [])
+            },
+            check=c.returncode,
+            check_said=c.stdout[-1500:] + c.stderr[-500:] if c.returncode else "",
+        )
+        return st
+
     for (s, t), x in extra.items():  # longer links, with true floors
         if x:
             w.delay[s, t] += x
@@ -1062,25 +1101,10 @@ with Rig(
                     w.off(n)
                     w.disk(n, None)
                     olds[n].clear()
-            sleep(3.05)
-            st = w.status()
-            look("calm")
-            c = w.cli("status", "--check", "--servers-only", t=1)
-            sleep(0.4)
-            snap(
-                "steady",
-                a=a,
-                kind="calm",
-                steerer=st.get("steerer"),
-                floors=st.get("settings", {}).get("floors"),
-                doubts={h: w.window(h, "cluster")[0] for h in hosts},
-                waits=st.get("waits"),
-                states={
-                    m["name"]: [m["state"], m.get("half_width_ns")] for m in st.get("members", [])
-                },
-                check=c.returncode,
-                check_said=c.stdout[-1500:] + c.stderr[-500:] if c.returncode else "",
-            )
+            st = calm_window(a)
+            while countdowns() and raw() < a + 30 * S:
+                until(lambda: not countdowns(), 30)
+                st = calm_window(raw())
             t = raw()
 
             def servers_at(st):
@@ -1090,7 +1114,11 @@ with Rig(
                     if m.get("half_width_ns")
                 }
 
-            if not until(lambda: not wide(4.2), 15):
+            # A scope that has resumed may take minutes to narrow, and check.py follows that.
+            def settled():
+                return not any(":cluster" in k or v > 250 for k, v in wide(4.2).items())
+
+            if not until(settled, 15):
                 look("late")
                 w.note(
                     "gave_up",
