@@ -13,7 +13,7 @@ none](two-sources-or-none.md) and [what broke as it grew](bottlenecks-in-order.m
 | subject | entries |
 | --- | --- |
 | steering | [sharing the distance](anchor-per-site.md), [pins that hold](holds.md), [narrowing after a gap](credit-for-a-gap.md), [frames and slow disks](saved-horizon.md), [trying to break the argument](reviewing-the-argument.md), [widths that stayed](widths-that-stay.md), [a smaller policy](a-smaller-policy.md), [a slow server pays](a-slow-server-pays.md), [anchors by load](anchors-by-load.md), [while a site is away](time-while-a-site-is-away.md), [a steerer for each scope](own-scopes-on-paper.md), [who pays for a fault](whoever-has-the-fault-pays.md), [first pins and a lost reply](first-pins-and-a-lost-reply.md), [the steerer's links](the-steerers-links.md), [its load](the-steerers-load.md), [room for an absent site](room-for-an-absent-site.md) |
-| own scopes | [base spans and leases](base-spans-and-leases.md), [building base pins](building-base-pins.md), [building leases](building-leases.md), [attacking leases](leases-attacked.md), [attacking their mends](breaking-the-objections.md), [leases on hosts](leases-on-hosts.md), [attacking them](base-pins-attacked.md), [in code](own-scopes-in-code.md), [in the register](scopes-in-the-register.md), [weighing the voters](weighing-the-voters.md), [their steerers' reach](a-scope-steerers-reach.md), [their eras, up to the host](eras-to-the-host.md), [an operator's words](words-for-one-scope.md), [what they cost](own-scopes-costs.md), [what their disks can't show](what-a-scopes-disks-cannot-show.md), [an independent check](own-scopes-checked.md), [the old tests](old-tests-at-level-four.md), [judging leases](judging-leases.md) |
+| own scopes | [base spans and leases](base-spans-and-leases.md), [building base pins](building-base-pins.md), [building leases](building-leases.md), [attacking leases](leases-attacked.md), [attacking their mends](breaking-the-objections.md), [breaking 0.7.0](breaking-0.7.0.md), [leases on hosts](leases-on-hosts.md), [attacking them](base-pins-attacked.md), [in code](own-scopes-in-code.md), [in the register](scopes-in-the-register.md), [weighing the voters](weighing-the-voters.md), [their steerers' reach](a-scope-steerers-reach.md), [their eras, up to the host](eras-to-the-host.md), [an operator's words](words-for-one-scope.md), [what they cost](own-scopes-costs.md), [what their disks can't show](what-a-scopes-disks-cannot-show.md), [an independent check](own-scopes-checked.md), [the old tests](old-tests-at-level-four.md), [judging leases](judging-leases.md) |
 | a site's width | [where it stands](a-sites-width.md), [trails](trails.md), [follow-ups](follow-ups.md), [a brisk scope](a-brisk-scope.md), [an independent check](checking-trails-and-brisk-scopes.md) |
 | networks | [smaller datagrams](smaller-datagrams.md), [several source ports](several-source-ports.md), [NATs and name servers](sparing-nats-and-name-servers.md) |
 | sources of time | [two or none](two-sources-or-none.md), [modelling them](modelling-time-sources.md), [declaring a site](declaring-a-site.md) |
