@@ -28,4 +28,4 @@ Not tried: 10,000 hosts an hour, systemd, Grafana, and `recover`.
 | The section on clouds had no command for two regions, and didn't say that a cloud's region is no `--region`. | It has both. |
 | The table of losses said nothing of a region's return, and the 13 s for which its scope is refused. | It has a row. |
 | `why` lists the site's scope as `east`, which `--scope` refuses. The error says to use `site`. | Left. |
-| `status` prints "no time" for a site that it only can't reach. | Left. Its other tables say `UNREACHABLE`. |
+| Inside a cut, `status` printed "no time" for the other site, which was well. That invites a false `recover`. | It prints "unknown" if none of the site's servers answers. |

@@ -22,6 +22,7 @@ TEST(OwnScopes, StatusInALoneSiteNamesWhatGoesOnAndTheCommandThatHelps) {
                     "needs no word"));
   for (const char* name : {"s2", "s3", "s5", "s6"}) cluster.kill(name);
   EXPECT_TRUE(shows(cluster, "still steered  site a\n"));
+  EXPECT_TRUE(shows(cluster, "0 of 2   unknown\n"));
 
   cluster.kill("s4");
   cluster.start("s4");

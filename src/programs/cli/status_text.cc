@@ -65,9 +65,11 @@ class WidthTable {
                "+ FRAME AGE", "+ TAKEOVER", "+ HOP", "+ POLL AGE", "+ RECOVERY"}} {}
 
   void add(std::string first, std::string second, const Serving& sum) {
+    // Servers that can't be reached from here may be giving time all the same.
+    const char* none = sum.answered > 0 ? "no time" : "unknown";
     Row& row = rows_.emplace_back(Row{std::move(first), std::move(second),
                                       fmt::format("{} of {}", sum.serving, sum.servers),
-                                      sum.half_width ? duration_text(*sum.half_width) : "no time"});
+                                      sum.half_width ? duration_text(*sum.half_width) : none});
     if (!sum.half_width) return;
     for (const auto& [name, part] : named_parts(sum.parts))
       row.push_back("  " + duration_text(part));

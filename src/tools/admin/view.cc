@@ -34,7 +34,9 @@ Duration quantile(const std::vector<T>& all, Duration T::* part, double share = 
 
 void add_server(Serving& sum, const ServerStatus* status, Scope scope, ScopeId id) {
   ++sum.servers;
-  const auto time = status != nullptr ? time_in(*status, scope) : std::nullopt;
+  if (status == nullptr) return;
+  ++sum.answered;
+  const auto time = time_in(*status, scope);
   if (!time || time->id != id) return;
   ++sum.serving;
   if (time->span.half_width() > sum.half_width) {
@@ -285,8 +287,9 @@ std::vector<SiteSummary> summarize_sites(const ClusterView& view) {
       site.unmasked = view.roster.sources_needed(member.site_id()) == 1;
       site.votes_only = !view.roster.gives_time(member.site_id());
     }
-    add_server(site, site.votes_only ? nullptr : view.status_of(member.id()), Scope::cluster,
-               kClusterScope);
+    const ServerStatus* status = view.status_of(member.id());
+    add_server(site, site.votes_only ? nullptr : status, Scope::cluster, kClusterScope);
+    if (site.votes_only && status != nullptr) ++site.answered;
   }
   return mapped(by_name, [](const auto& entry) { return entry.second; });
 }

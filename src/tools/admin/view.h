@@ -61,6 +61,7 @@ struct Serving {
   size_t serving = 0;                  // those that answered, and have time to give
   std::optional<Duration> half_width;  // of the widest
   WidthParts parts;                    // of that server
+  size_t answered = 0;
 };
 
 // In the cluster's scope.
