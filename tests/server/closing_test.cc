@@ -45,9 +45,12 @@ TEST_F(Closing, AWordStandsInForDisksButNotForFramesThatVotersRemember) {
   EXPECT_GT(left(), 30s);
 }
 
-TEST_F(Closing, WhatNewErasMayHavePutTheTimeBackByIsWaitedOut) {
-  permit.setback = 5min;
-  EXPECT_GE(left(), 5min + kLease);
+TEST_F(Closing, ALeadThatIsRecordedAsAnEarlierTimeIsWaitedOut) {
+  const Duration at_once = left();
+  permit.near_at = backdated(kNow, 5min, kEra.rates());
+  EXPECT_GE(left() - at_once, 5min);
+  EXPECT_LT(left() - at_once, 5min + 1s);
+  EXPECT_EQ(backdated(kNow, 1h, kEra.rates()), std::nullopt);
 }
 
 TEST_F(Closing, SpansWithNoExpiryTakeTheWaitForAnEra) {

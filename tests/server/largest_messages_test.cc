@@ -62,7 +62,6 @@ TEST(LargestMessages, AFrameFitsThePayloadWhileEveryScopeIsBorn) {
   const Birth birth{.pins = std::vector<Birth::FirstPin>(kFewestAnchorsPerSite)};
   frame.permits->scopes.resize(2 * kMostSites, {.birth = birth});
   frame = fullest(frame);
-  for (ListedScope& born : frame.permits->scopes) born.setback = 0ns;  // a birth ends that
   // Names that have left the roster keep only their keys, and a frame may add a birth for all.
   frame.permits->scopes.resize(kMostListedScopes + 2 * kMostSites);
   EXPECT_LE(payload_of(frame).size(), kLargestPayload);

@@ -11,3 +11,5 @@ Two reported holes closed with it. A named time that a frame had refuted still s
 **Left.** Such a scope can't be born, so it resumes, and is as wide as after any gap. And voters that restart just after leased frames still [wait for their floor](../../../tests/cases/scopes/scope-waits-for-its-floor-in-a-new-era.toml) in an unattended era. Their disks say only that no frame passed a time 75 s ahead, and a nearer floor would let a stalled disk stop frames sooner.
 
 **Tests.** `restart-before-a-scopes-birth`, `Decision.ANamedTimeThatAFrameRefutesSaysNothingOfScopes` and `Closing.AWordStandsInForDisksButNotForFramesThatVotersRemember`.
+
+**A like wait** (seed 65000128). A scope that was carried into an era by its leases, too far from the new time for a base span, was never seen near. After a power cut it waited 75 s for its floor. Its birth now records how far it led, so it waits 12 s and that lead, and relies on no disk. A field for that lead made the largest frame 199 bytes too large, so it is recorded as an earlier time of nearness. The test is `carried-scope-loses-power`.

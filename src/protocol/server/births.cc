@@ -132,6 +132,8 @@ std::optional<TetherRequest> birth_around_leases(ScopeKey key, const ScopeReport
                                                  const Permit& permit, const Roster& roster) {
   Birth birth{.continues = true};
   Witnesses anchors;
+  std::vector<Testimony<Duration>> leads;
+  ClusterTime earliest = ClusterTime::max();
   for (size_t n = 0; n < reports.replies().size(); ++n) {
     const ProbeReply& reply = reports.replies()[n];
     const Report& report = reply.report;
@@ -144,13 +146,17 @@ std::optional<TetherRequest> birth_around_leases(ScopeKey key, const ScopeReport
     birth.pins.push_back({.anchor = report.anchor, .at = report.at, .span = pin});
     birth.horizon = std::max(birth.horizon, leased->latest);
     anchors.add(report.site, report.anchor, roster);
+    leads.push_back({report.site, report.anchor, leased->latest - cluster->earliest});
+    earliest = std::min(earliest, cluster->earliest);
   }
-  if (!anchors.enough()) return std::nullopt;
+  const auto lead = strongest_borne_out(std::move(leads), std::less{}, roster);
+  if (!lead) return std::nullopt;
   return TetherRequest{.key = key,
                        .era = permit.era.id,
                        .wider = kClusterKey,
                        .grant = permit.offset,
-                       .birth = std::move(birth)};
+                       .birth = std::move(birth),
+                       .near_at = backdated(earliest, *lead, permit.era.rates())};
 }
 
 std::optional<TetherRequest> birth_of(ScopeKey key, const ScopeReports& reports,

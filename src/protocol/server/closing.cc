@@ -14,7 +14,6 @@ Duration left_to_close(const OldLeases& old, const Permit& permit) {
   Duration lead = 2 * scopes_spread(era);
   if (permit.near_at) {
     lead += parted(rates.real_per_cluster.most(old.cluster.latest - *permit.near_at), rates);
-    lead += permit.setback;
   }
   // Otherwise the cluster's time may have begun anew since, and only the floor relates the two. An
   // operator's word stands in for disks, but not for frames that running voters remember.

@@ -161,16 +161,13 @@ struct ListedScope {
   ScopeKey key;
   std::optional<Tether> tether;
   std::optional<Birth> birth;  // for a while after it
-  Duration setback{};  // by which new eras may have put the cluster's time back since `near_at`
-  std::optional<Past> past;  // until its birth, if it is older than the era
-  // At or after this time of the cluster, the scope's led that by at most `scopes_spread`.
+  std::optional<Past> past;    // until its birth, if it is older than the era
+  // The scope's time leads the cluster's by at most `scopes_spread`, and what it can have gained
+  // since this time of the cluster.
   std::optional<ClusterTime> near_at;
 
-  void fields(auto& visit) { visit(key, tether, birth, later(past, near_at, setback)); }
-  bool valid() const {
-    return setback >= 0ns && setback < kLargestDuration / 8 && past <= Past::ended &&
-           plausible(near_at.value_or(ClusterTime{}));
-  }
+  void fields(auto& visit) { visit(key, tether, birth, later(past, near_at)); }
+  bool valid() const { return past <= Past::ended && plausible(near_at.value_or(ClusterTime{})); }
 };
 
 // What a frame of the cluster allows the steerers of sites and regions. See permits.h.

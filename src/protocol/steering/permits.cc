@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/cluster/witnesses.h"
+#include "protocol/steering/limits.h"
 
 namespace sc {
 namespace {
@@ -54,10 +55,7 @@ void allow_for_gap(const Frame& last, Frame& next) {
 
 // `lapsed` is past the expiry of every earlier permit.
 void take_request(const TetherRequest& request, ClusterTime lapsed, ListedScope& scope) {
-  if (request.near_at > scope.near_at) {
-    scope.near_at = request.near_at;
-    scope.setback = 0ns;
-  }
+  scope.near_at = std::max(scope.near_at, request.near_at);
   if (!scope.tether || scope.tether->wider != request.wider) {
     scope.tether = {.wider = request.wider, .grant = request.grant, .ties_from = lapsed};
     return;
@@ -94,7 +92,6 @@ void follow_roster(const Roster& roster, Frame& next) {
     if (!present.contains(scope.key))
       scope = {.key = scope.key,
                .tether = keeps_tethers ? scope.tether : std::nullopt,
-               .setback = scope.setback,
                .past = scope.past,
                .near_at = keeps_tethers ? scope.near_at : std::nullopt};
     // A site that has moved to another region has no span of the last.
@@ -126,8 +123,13 @@ Permit permit_in(const Frame& frame, ScopeKey key) {
                 .birth = listed.birth,
                 .unborn = found != nullptr ? listed.past.has_value() : frame.has_every_scope,
                 .past = listed.past,
-                .near_at = listed.near_at,
-                .setback = listed.setback};
+                .near_at = listed.near_at};
+}
+
+std::optional<ClusterTime> backdated(ClusterTime near_at, Duration lead, const Rates& rates) {
+  const int64_t seconds = std::max(lead, 0ns) / std::max(parted(1s, rates), 1ns) + 1;
+  if (seconds >= near_at.time_since_epoch() / 1s) return std::nullopt;
+  return near_at - seconds * 1s;
 }
 
 void list_old_scopes(Past past, const Roster& roster, const ScopeTable& table, Frame& first) {

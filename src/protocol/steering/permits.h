@@ -28,9 +28,8 @@ struct Permit {
   std::optional<Tether> tether;
   std::optional<Birth> birth;  // for a while after it. It is too large to pass on
   bool unborn = false;       // it permits no pin, but the scope may offer its first to the cluster
-  std::optional<Past> past;  // these three as in ListedScope
+  std::optional<Past> past;  // these two as in ListedScope
   std::optional<ClusterTime> near_at;
-  Duration setback{};
 
   // It serves for a report whose span of the cluster's time ends by then.
   ClusterTime expiry() const { return mark + permit_length(era); }
@@ -41,12 +40,12 @@ struct Permit {
   }
 
   void fields(auto& visit) {
-    visit(era, mark, hold, offset, padding, tether, unborn, later(past, near_at, setback));
+    visit(era, mark, hold, offset, padding, tether, unborn, later(past, near_at));
   }
   bool valid() const {
     return plausible(mark) && hold >= 0ns && hold <= kLongestHold && offset >= 0ns &&
-           padding >= offset && padding < 24h && past <= Past::ended && setback >= 0ns &&
-           setback < kLargestDuration / 8 && plausible(near_at.value_or(mark));
+           padding >= offset && padding < 24h && past <= Past::ended &&
+           plausible(near_at.value_or(mark));
   }
 };
 
@@ -102,6 +101,10 @@ struct TetherRequest {
            plausible(near_at.value_or(ClusterTime{}));
   }
 };
+
+// The `near_at` of a scope that led by `lead` more at that time: so much earlier that it could have
+// gained that since. Nothing if that is before all time.
+std::optional<ClusterTime> backdated(ClusterTime near_at, Duration lead, const Rates& rates);
 
 // In an era's first frame: these scopes may have steered on alone, and so must close their leases.
 void list_old_scopes(Past past, const Roster& roster, const ScopeTable& table, Frame& first);
