@@ -662,10 +662,12 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A site that comes or goes widens other sites' own scopes](scopes/far-site-widens-other-sites-scopes.md)
 - [Hosts took up to 38 s to join a new region](scopes/host-site-slow-to-join-region.md)
 - [Hosts and remote reads stayed with sites that lacked their region](scopes/hosts-stay-with-sites-that-lack-their-region.md)
+- [An agent that woke after a lapse widened the span](scopes/late-agent-widens-a-lapsed-span.md)
 - [A later vote narrowed a contested lease](scopes/later-vote-narrows-a-contested-lease.md)
 - [A brisk scope's new era began below its last](scopes/lead-of-a-brisk-scope.md)
 - [A cluster at feature level 4 could be raised to level 5](scopes/level-4-raised-to-base-pins.md)
 - [Long holds beside a low refusal limit left sites with no time](scopes/long-holds-leave-scopes-no-time.md)
+- [A new era of the cluster cost hosts their leased spans](scopes/new-era-drops-a-live-lease.md)
 - [One wide span cost a site its next era](scopes/one-wide-span-raises-a-floor.md)
 - [A permit spares too little for a pin's hold](scopes/permit-spares-too-little-for-a-hold.md)
 - [Hosts that a server could refute gave it a lease](scopes/refuted-hosts-hand-back-a-lease.md)
@@ -693,6 +695,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A slow peer leaves its site's scope unpinned](scopes/slow-peer-unpins-site-scope.md)
 - [An unsaved change of regions cost hosts their region](scopes/unsaved-change-costs-hosts-their-region.md)
 - [`--trust-wall-clocks` skips the floor of a scope that went on alone](scopes/wall-clocks-word-skips-a-floor.md)
+- [A step of the wall clock ended a lease](scopes/wall-step-ends-a-lease.md)
 
 ## steering
 
@@ -877,6 +880,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Challenges disarm the sound majority](windows/challenges-disarm-the-sound-majority.md)
 - [`doubtful` times out while nobody steers](windows/doubtful-hangs-while-nobody-steers.md)
 - [A failed look at the page listed an old list as clear](windows/failed-look-lists-an-old-list-as-clear.md)
+- [A first lease in a new era looked like a jump of the host](windows/first-lease-in-a-new-era-looks-like-a-jump.md)
 - [A freeze across a new era got no window](windows/freeze-across-an-era-no-window.md)
 - [A freeze that a step of the wall clock ended got no window](windows/freeze-then-wall-step-no-window.md)
 - [Frozen servers challenged sound hosts without a witness](windows/frozen-servers-challenge-without-witnesses.md)

@@ -191,6 +191,50 @@ TEST_F(Leases, AChallengedHostKeepsItsVoteThroughAResume) {
   EXPECT_LT(vote.span.half_width(), 5ms);
 }
 
+TEST_F(Leases, ALiveSpanGoesOnIntoANewEraAndItsBaseSpanDoesNot) {
+  start_in_a_cut(2 * kEra.refuse);  // no era begins while a base span can be read
+  ASSERT_TRUE(held(hosts[0]).lease.value().base);
+  for (FakeServer& server : home()) {
+    server.era.id = 2;
+    server.has_base = false;
+    server.half_width += 500us;
+  }
+  const Duration before = span(hosts[0], Scope::site).value().half_width();
+  EXPECT_EQ(run(500ms).wrong, 0);
+  EXPECT_EQ(hosts[0].agent.published().era_of(Scope::site).id, 2);
+  EXPECT_LE(span(hosts[0], Scope::site).value().half_width(), before + 180us);
+  EXPECT_EQ(held(hosts[0]).lease.value().base, std::nullopt);
+}
+
+TEST_F(Leases, NoSpanGoesOnIntoAnEraWithOtherRates) {
+  start_in_a_cut(2 * kEra.refuse);
+  for (FakeServer& server : home()) {
+    server.era = {2, kEra.oscillator_ppm, 2 * kEra.slew_ppm, kEra.refuse};
+    server.half_width += 500us;
+  }
+  run(500ms);
+  EXPECT_GT(span(hosts[0], Scope::site).value().half_width(), 500us);
+}
+
+// The servers begin the era on the true word that no host can read.
+TEST_F(Leases, AFirstLeaseInANewEraIsNoJumpOfAHostThatAStepHadBlinded) {
+  for (FakeServer& server : servers) server.has_time = false;
+  for (FakeHost& host : hosts) {
+    host.wall_steps += 11s;
+    wake(host);
+  }
+  run(2s);
+  cut();
+  resume(11s);
+  for (FakeServer& server : servers) {
+    server.has_time = true;
+    server.era.id = 2;
+  }
+  run(2s);
+  EXPECT_TRUE(held(hosts[0]).lease);
+  EXPECT_EQ(total(&AgentCounts::jumps), 0);
+}
+
 TEST_F(Leases, AReplyThatWaitedPastItsExpiryGivesOnlyItsBaseSpan) {
   start_in_a_cut();
   for (FakeServer& server : home()) {

@@ -1,6 +1,7 @@
 // A page whose site has a leased span, and whose agent then dies.
 
 #include "fixture.h"
+#include "platform/clock/software_clocks.h"
 #include "platform/page/layout.h"
 
 namespace sc::test {
@@ -40,6 +41,27 @@ TEST_F(LeasedPage, ReadsGoOnByTheBaseSpan) {
   std::array<spanclock_reading, SPANCLOCK_SCOPES> all{};
   ASSERT_EQ(spanclock_read_all(spanclk::Clock(page).handle(), all.data()), SPANCLOCK_OK);
   EXPECT_GT(all.back().span.latest_ns - all.back().span.earliest_ns, Duration{60ms}.count());
+}
+
+// The step makes a read wider than the slot's lowered limit.
+TEST_F(LeasedPage, AStepOfTheWallClockEndsNoLeaseThatOutlastsIt) {
+  SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
+  const std::string path = folder / "stepped";
+  Host stepped(path, {clocks.name(0)});
+  stepped.move_to("", "secaucus");
+  for (const Duration length : {Duration{kLease}, Duration{kLeaseNotice}}) {
+    stepped.page().publish_wall_steps(stepped.clock().wall_steps());
+    const Slot slot = stepped.sync(100us);
+    stepped.terms[Scope::site].lease = {
+        slot.estimate.span.latest + length,
+        Estimate{slot.estimate.as_of, slot.estimate.span.padded(100ms)}};
+    stepped.publish(slot);
+    const spanclk::Clock clock(path, "site");
+    clocks.jump(0, Hand::wall, 40ms);
+    const Duration half_width = clock.now().half_width();
+    EXPECT_GT(half_width, 20ms);
+    EXPECT_EQ(half_width > 100ms, length == kLeaseNotice);
+  }
 }
 
 TEST_F(LeasedPage, TheSlotAloneEndsReadsAndToolsSeeTheErasLimit) {

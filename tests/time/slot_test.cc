@@ -135,6 +135,42 @@ TEST(Slot, ALeasedOneStaysUntilTheBaseSpanGivesNoWiderReads) {
   EXPECT_FALSE(chain.lease());
 }
 
+TEST(Slot, ALeasedOneKeepsItsEdgesInANewEra) {
+  Abandoned host(1);
+  Slot slot = host.slot();
+  const HeldLease lease{host.truth() + kLease};
+  SlotChain chain;
+  chain.advance(slot, /*doubted=*/false, 0ns, {}, lease);
+  const LocalTime now = slot.estimate.as_of + 200ms;
+  const Duration before = chain.slot().at(now).half_width();
+  slot.estimate = {now, slot.estimate.at(now, kEra.rates())};
+  ++slot.era.id;
+  chain.advance(slot, /*doubted=*/false, 0ns, {}, lease);
+  EXPECT_EQ(chain.slot().slot.era, slot.era);
+  EXPECT_LE(chain.slot().at(now).half_width(), before + 10ns);
+}
+
+// Two syncs in quick succession leave a slot that waits for a handover, and then the agent pauses.
+TEST(Slot, AnAgentThatIsLateForALapseWidensNoRead) {
+  Abandoned host(1);
+  Slot slot = host.slot();
+  const Span exact = slot.estimate.span;
+  HeldLease lease{host.truth() + kLease};
+  SlotChain chain;
+  for (const Duration at : {0ms, 50ms}) {
+    slot.estimate = {host.slot().estimate.as_of + at, {exact.earliest + at, exact.latest + at}};
+    lease.base = {slot.estimate.as_of, slot.estimate.span.padded(1ms)};
+    chain.advance(slot, /*doubted=*/false, 0ns, {}, lease);
+  }
+  const LocalTime late = slot.estimate.as_of + 2 * kLease;
+  const Duration read = chain.slot().with_base(lease.base.value()).at(late).half_width();
+  slot.estimate = lease.base.value();
+  chain.advance(slot, /*doubted=*/false);
+  ASSERT_TRUE(chain.hand_over(late));
+  ASSERT_FALSE(chain.lease());
+  EXPECT_LE(chain.slot().at(late).half_width(), read + 100ns);
+}
+
 TEST(Slot, IsRightOrRefusesAfterAnyJumpOfOneClock) {
   auto jumps = single_jumps();
   for (Duration by = -10us; by < 10us; by += 250ns) jumps.emplace_back(Hand::counter, by);

@@ -97,6 +97,13 @@ LocalTime handover_of(const Side& side, const DelayedSlot& slot, const Undelayed
   return as_of + (overtaken - ages.begin()) * 1ms;
 }
 
+// What takes a leased slot's place. If the agent is late, readers have fallen back on the base
+// estimate alone, and the chain's slot may be wider than that for want of a handover.
+DelayedSlot no_wider_than_fallback(const DelayedSlot& base, LocalTime now) {
+  const DelayedSlot fallback = DelayedSlot::of(base.undelayed(), {});
+  return width(fallback.at(now)) < width(base.at(now)) ? fallback : base;
+}
+
 }  // namespace
 
 bool reasonable(const Span& span) {
@@ -210,11 +217,16 @@ void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised,
   raise_upper_edges(slot_, more);
   lapses_ = kNever;
   if (doubted) slot_ = {};
+  // A leased span is of its scope's time for as long as it is live, whatever era the cluster
+  // begins.
+  if (lease_ && slot_.held && undelayed.era.id != 0) slot_.slot.era.id = undelayed.era.id;
   if (lease_ || lease) {
     DelayedSlot last_base = lease_ ? DelayedSlot{} : slot_;
     if (const auto kept = std::exchange(base_, nullptr); kept && !doubted) {
       last_base = *kept;
       raise_upper_edges(last_base, more);
+      if (aged_to(undelayed, last_base))
+        last_base = no_wider_than_fallback(last_base, undelayed.estimate.as_of);
     }
     if (!lease && outlasts_lease(DelayedSlot::of(undelayed, last_base, trail))) return;
     if (lease && lease->base) {
@@ -239,7 +251,7 @@ void SlotChain::plan_handovers() {
 bool SlotChain::hand_over(LocalTime now) {
   if (now < next_handover() || !slot_.held) return false;
   if (now >= lapses_) {
-    slot_ = *std::exchange(base_, nullptr);
+    slot_ = no_wider_than_fallback(*std::exchange(base_, nullptr), now);
     lease_.reset();
     lapses_ = kNever;
     plan_handovers();

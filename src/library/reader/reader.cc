@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "common/base/check.h"
-#include "common/time/wall_steps.h"
+#include "common/time/leased_read.h"
 #include "library/reader/c_types.h"
 #include "platform/os/no_cancel.h"
 
@@ -312,10 +312,13 @@ std::optional<Reader::Checked> Reader::read_record(ClockMemory::Version memory,
   const Duration limit = limit_.load(std::memory_order_relaxed);
   SlotRead result = read_covered({slot, loaded.more.held, {}, loaded.course()}, now, lost, limit);
   if (const auto& terms = loaded.terms;
-      result.refusal == Refusal::too_wide && terms && terms->has_base != 0) {
-    DelayedSlot base = loaded.unlimited().with_base(terms->base);
-    base.slot.baseline = slot.baseline;  // `now` has the markers of that one
-    result = read_covered(base, now, lost, limit);
+      result.refusal == Refusal::too_wide && terms && terms->expiry != ClusterTime{}) {
+    DelayedSlot leased = loaded.unlimited();
+    leased.slot.baseline = slot.baseline;  // `now` has the markers of that one
+    const HeldLease lease{terms->expiry,
+                          terms->has_base != 0 ? std::optional{terms->base} : std::nullopt};
+    if (const auto other = past_lowered_limit(leased, lease, now, lost))
+      result = read_covered(*other, now, lost, limit);
   }
   return Checked{result, now, settled};
 }
