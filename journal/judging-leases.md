@@ -18,6 +18,19 @@ A host's base span is checked while its leased one is read, and no read may pass
 A width may leap only in a site or region, once between two syncs, after 5 s of drift, and only to what a span from before the first fault would have.
 That found the first bug: leases also come for a moment after a restart, and hosts leapt by 5 to 300 µs as those ended, in 32 of 400 seeds.
 
+## What a lapse may cost
+
+That excuse was too broad: it asked for 5 s of drift, which any span over 1.75 ms has, so a wide region could leap at every sync. It was also wrong once. At seed 63000235 a region was leased before the first fault,
+with a base span 115 µs wider, and its hosts later fell back on just that span. The judge had taken their calm reads for base spans.
+
+The simulator now shows the judge the expiry and the base span beside each leased read. A leap needs all that it did, with the calm bound taken from the base span, and also these:
+
+- the last read was leased, and this one is not;
+- that lease has reached the notice before its expiry, and has excused no leap before;
+- the read is no wider than that base span has become.
+
+Real processes can't see a lease, so they keep the old excuse, but only once in 5 s. `tests/record/cuts.py` has its own, which is unchanged.
+
 ## What the leeway lost and gained
 
 Three known widths are gone: `cut-off-scope`, `cut-off-scope-lost` and `longer-route`. So is the excuse of a countdown in `status`, since the product could name any wait.

@@ -80,6 +80,12 @@ class HostCheck {
   uint64_t unrecovered() const;  // once all reads are in
 
  private:
+  struct LeasedRead {
+    RunTime at{};
+    ClusterTime latest;
+    LeaseOnPage lease;
+  };
+
   // A host's reads in one scope.
   struct Track {
     ScopeId region = 0;
@@ -87,9 +93,12 @@ class HostCheck {
     // The read from which the drift bound allows the least width now.
     RunTime base_at = -kEndOfTime;
     Duration base_half_width{};
-    // The same as the first fault began, unless anything has since excused more growth.
+    // The same of its base span as the first fault began, unless anything has since excused more.
     std::optional<std::pair<RunTime, Duration>> calm;
+    std::optional<LeasedRead> leased;     // its last read
     bool fell_back = false;               // on its base span, since it last narrowed
+    RunTime fell_back_at = -kEndOfTime;   // the last time
+    ClusterTime lapsed;                   // the expiry of that lease, if the page was seen
     RunTime recovered_for = -kEndOfTime;  // the `restored_from` that it has recovered for
     bool wide = false;                    // its last read, while it recovers
     Duration widest{};                    // since it last narrowed, which shows a sync
@@ -133,7 +142,7 @@ class HostCheck {
   void follow_exposure(const Read& read, Duration half_width, Host& host) const;
   void follow_syncs(const Read& read, Duration half_width, Host& host) const;
   Duration allowance_for_steps(const Read& read, const Host& host) const;
-  bool may_fall_back(const Read& read, Duration half_width, const Track& track) const;
+  bool may_fall_back(const Read& read, Duration half_width, const Host& host) const;
   void check_growth(const Read& read, Duration half_width, Host& host, Tally& tally) const;
   void follow_recovery(const Read& read, Duration half_width, RunTime restored_from, Track& track,
                        Tally& tally) const;

@@ -8,6 +8,12 @@
 
 namespace sc::lab {
 
+// What the page has beside a leased span.
+struct LeaseOnPage {
+  ClusterTime expiry;
+  Duration base_half_width{};  // of a read that fell back at the same instant
+};
+
 // One call for the time, between two readings of the true clock.
 struct Read {
   NodeId host = 0;
@@ -16,6 +22,9 @@ struct Read {
   std::optional<Span> span;  // absent: refused
   Scope scope = Scope::cluster;
   ScopeId region = 0;  // of an answer in a region's scope: which region's time it is
+  // The simulator sees the page. The library tells a real process nothing of leases.
+  bool page_seen = false;
+  std::optional<LeaseOnPage> lease;
 };
 
 inline std::string_view kind_name(Scope scope) {

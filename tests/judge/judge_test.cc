@@ -339,6 +339,53 @@ TEST_F(Judging, AScopesSpanMayLeapOnlyToItsBaseSpanAndOnlyAsALeaseLapses) {
   EXPECT_THAT(report.failures, ElementsAre(HasSubstr("h2 (site scope) went from")));
 }
 
+TEST_F(Judging, ARealHostMayNotLeapAtEverySync) {
+  judge.on_situation(0s, situation);
+  for (RunTime at = 1s; at < 5s; at += 1s) {
+    read_in(Scope::site, read_of(kEast, at, 3ms));
+    read_in(Scope::site, read_of(kEast, at + 1ms, 4ms));
+  }
+  EXPECT_EQ(finish().growth_violations, 3U);
+}
+
+// The simulator shows the judge each host's page.
+class JudgingLapses : public Judging {
+ protected:
+  JudgingLapses() { judge.on_situation(0s, situation); }
+  static LeaseOnPage lease(RunTime expiry) { return {ClusterTime{expiry}, 10ms}; }
+  // Whether a read of 3 ms may be followed by that one.
+  bool excused(RunTime at, std::optional<LeaseOnPage> before, Duration half_width,
+               std::optional<LeaseOnPage> after = std::nullopt) {
+    leap(at, before, half_width, after);
+    return finish().growth_violations == 0;
+  }
+  void leap(RunTime at, std::optional<LeaseOnPage> before, Duration half_width,
+            std::optional<LeaseOnPage> after = std::nullopt) {
+    std::array reads{read_of(kEast, at, 3ms), read_of(kEast, at + 1ms, half_width)};
+    reads[0].lease = before;
+    reads[1].lease = after;
+    for (Read& read : reads) {
+      read.page_seen = true;
+      read_in(Scope::site, read);
+    }
+  }
+};
+
+TEST_F(JudgingLapses, EachMayCostTheWayToTheBaseSpan) {
+  leap(10s, lease(10500ms), 10ms);
+  EXPECT_TRUE(excused(12s, lease(12500ms), 10ms));
+}
+TEST_F(JudgingLapses, NoneMayCostMore) { EXPECT_FALSE(excused(10s, lease(10500ms), 10010us)); }
+TEST_F(JudgingLapses, NoneComesEarly) { EXPECT_FALSE(excused(10s, lease(11s), 10ms)); }
+TEST_F(JudgingLapses, NoneComesWithoutALease) { EXPECT_FALSE(excused(10s, std::nullopt, 10ms)); }
+TEST_F(JudgingLapses, NoneLeadsToAnotherLease) {
+  EXPECT_FALSE(excused(10s, lease(10500ms), 10ms, lease(20s)));
+}
+TEST_F(JudgingLapses, NoneComesTwice) {
+  leap(10s, lease(10500ms), 10ms);
+  EXPECT_FALSE(excused(10100ms, lease(10500ms), 10ms));
+}
+
 TEST_F(Judging, FailsAnAnswerInARegionThatNeverWas) {
   read_in(Scope::region, read_of(kEast, 1s, 1ms), "nowhere");
   EXPECT_THAT(finish().failures, ElementsAre(HasSubstr("never had")));

@@ -1,6 +1,6 @@
 # Open: what 2,000 fresh seeds showed with leases
 
-`spanclock-lab swarm --seeds 2000 --first 63000001` on 29ba6a8c checked 191 million reads. None was out of order. These failures are not traced.
+`spanclock-lab swarm --seeds 2000 --first 63000001` on 29ba6a8c checked 191 million reads. None was out of order.
 
 | failure | seeds, less 63000000 |
 | --- | --- |
@@ -9,7 +9,8 @@
 | A region refused reads with no fault in force | 941, 1096, 1605 |
 | Spans were wider than the judge allows | 19 more; the worst are 1054 and 1292 |
 
-Seed 318 is a wall step of 26.8 ms, which the host covers from a span 0.08 ms wider than its last read. A guess is that readers lose their held edges there.
+The first two rows had five causes: [a step that ended a lease](wall-step-ends-a-lease.md) (318), [a late agent](late-agent-widens-a-lapsed-span.md) (127), [a new era](new-era-drops-a-live-lease.md) (1850),
+[a first lease](../windows/first-lease-in-a-new-era-looks-like-a-jump.md) (1217), and [the judge](../../judging-leases.md#what-a-lapse-may-cost) (235).
 
 Two forecasts of commit waits were loosened at about the same time, in 86353196, and a second reader rejected that.
 One plays 12 s in place of 5. The other allows 12.5% in place of 10%, since the estimate fell from 1.28–1.33 ms to 1.23–1.31 for a reason that was not found.
