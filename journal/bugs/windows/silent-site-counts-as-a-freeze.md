@@ -31,4 +31,24 @@ We drew 240 runs, with 3 to 7 servers and one or two hosts in the site, and 3 to
 - In two, of 3 ms, nobody is challenged: by the end of the wait, drift at the full bound could explain the lead. The hosts are 0.66 ms wrong after 3.0 s, and 0.09 ms after 3.8 s. That is [the small jump](frozen-servers-challenge-without-witnesses.md) of the earlier entry.
   Challenging a host by the lead that it first showed might end it, and was not tried.
 
+**A second look changed nothing in the product.** We drew 460 more jumps of 1 to 40 ms, at 20 to 500 ppm. In 300 of them the jump equals the step, and the other site is silent.
+
+| the judge excuses a jumped host | runs that fail |
+| --- | --- |
+| as it does: for 3 s and while its servers are too wide to show the jump, but only until its span has narrowed three times | 7, all within 2.5 s of the jump |
+| without that last clause | 0 |
+| for 3 s, whatever happens | 3, all within 3.1 s |
+
+In all ten the host is challenged, 2.1 to 3.1 s after its jump. So these draws give a challenge by the first lead nothing to mend, and we didn't build it. The judge is unchanged, since any such change would loosen it.
+
+No rule can end the wait and be right in both of these runs. Each has six servers in the site, and the other site is cut off from 4 s on.
+
+| | the two hosts that ask | the servers | a third host | what is right |
+| --- | --- | --- | --- | --- |
+| 1 | jump 40 ms at 4 s | have their wall clocks stepped by 40 ms | there is none | to challenge at once |
+| 2 | are sound | are frozen for 40 ms at 4 s, and their wall clocks are set right | is sound, and cut off for a while | not to challenge, since the three will outvote the freeze |
+
+Until the third host asks, the site's servers and the two hosts have nothing that tells these apart. We played the second. If that host is back 1.5 s after the freeze, nobody is challenged. At 2 s, a sound host leaps from 1 to 20 ms.
+So a shorter wait only moves the failure from the first run to the second. A host could also refuse to narrow by an answer that is far wider than its span. That would hide the first run from the judge, and leave the host just as wrong.
+
 Tests: that scenario, and `AfterACoveredStep.*`. Two expectations of `OnlyALeadThatAnotherSiteDoesNotShowIsChallenged` stated the old rule, and now state this one.
