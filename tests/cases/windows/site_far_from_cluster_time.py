@@ -1,7 +1,9 @@
 """Right: with the hosts' lists, `order` proves no false order of a site's stamps, however far that
 site's time is from the cluster's, and still proves a true one.
 Trigger: the site loses power while it is cut off, and comes back with wall clocks that are 3 s
-fast. Then all of a host's clocks jump. In the control, the wall clocks are right."""
+fast. In a second cut the other wall clocks are slow, and cluster time falls 1.4 s behind the
+site's. Then all of a host's clocks jump. slew_ppm is 10000, to shorten that cut. In the control,
+the wall clocks are right, and there is no second cut."""
 
 import json
 import subprocess
@@ -30,8 +32,18 @@ def order(first: str, second: str) -> int:
     return cli("order", *files, "--pair", first, second).returncode
 
 
-with Net([3, 4], hosts=[2, 0], burst=1, remote=False) as net:
-    site = ["a1", "a2", "a3", *net.hosts]
+def await_spans() -> None:
+    until(lambda: max(net.widths()["a"], net.widths("site")["a"]) < 20, 30, "no spans")
+
+
+def lead_of_the_site() -> int:
+    site, cluster = net.now("ha1", "site"), net.now("hb1")
+    return site[0] - cluster[1] if site and cluster else 0
+
+
+with Net([3, 4], hosts=[2, 1], burst=1, remote=False, flags=["--slew-ppm", "10000"]) as net:
+    hosts = ["ha1", "ha2"]
+    site = ["a1", "a2", "a3", *hosts]
     net.up()
     net.cut([*site, "admin"])
     net.off(*site)
@@ -40,7 +52,14 @@ with Net([3, 4], hosts=[2, 0], burst=1, remote=False) as net:
     net.start(*site)
     sleep(3)
     net.heal()
-    until(lambda: max(net.widths()["a"], net.widths("site")["a"]) < 20, 30, "no spans")
+    await_spans()
+    if FAST:
+        net.cut([*site, "admin"])
+        for node in net.insite("b"):
+            net.jump(node, wall=-FAST)
+        until(lambda: lead_of_the_site() > 1400 * MS, 200, "the site stays near cluster time")
+        net.heal()
+        await_spans()
     sleep(1)
     stamp("early", "ha1")
     sleep(0.1)
@@ -52,7 +71,7 @@ with Net([3, 4], hosts=[2, 0], burst=1, remote=False) as net:
     net.heal()
     until(lambda: net.doubts("ha2"), 10, "the jump went unnoticed")
     sleep(4)  # so that the cluster's time passes those stamps
-    lists = [cli("doubtful", "--host", h, "--page", net.M / f"{h}.page").stdout for h in net.hosts]
+    lists = [cli("doubtful", "--host", h, "--page", net.M / f"{h}.page").stdout for h in hosts]
     (net.D / "lists").write_text("".join(lists))
     answers = order("early", "late"), order("late", "wrong")
 verdict(
