@@ -31,7 +31,7 @@ with World(relayed=True) as w:
 
     w.bin = Path(os.environ["LAST_RELEASE"]) / "build/bin"
     flags = [f"--server={name},east,{w.address(name)},{wan(name)}" for name in SERVERS]
-    w.cli("init", "--dir", w.dir / "prod", "--feature-level", 4, *flags)
+    w.cli("init", "--dir", w.dir / "prod", *flags)
     toml, seeds = w.dir / "prod/admin.toml", json.dumps([wan(name) for name in SERVERS])
     toml.write_text(re.sub(r"seeds = \[[^]]*]", f"seeds = {seeds}", toml.read_text()))
     shutil.copy(toml, w.dir / "prod/fresh.toml")

@@ -13,7 +13,7 @@ from world import BIN, World, until, verdict
 SERVERS = ["s1", "s2", "s3"]
 with World() as w:
     w.bin = Path(os.environ["LAST_RELEASE"]) / "build/bin"
-    w.init(dict.fromkeys(SERVERS, "east"), "--feature-level", 4)
+    w.init(dict.fromkeys(SERVERS, "east"))
     w.start(*SERVERS)
     w.healthy()
     w.bin = BIN
