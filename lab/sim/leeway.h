@@ -90,7 +90,8 @@ class Leeway {
     bool newborn = false;   // it has heard, and so starts as narrow as at its founding
     bool lost = false;      // it may have no span to go on from, and so may refuse reads
     RunTime renewed_at{};   // by a roster or an era. Its wait begins no sooner
-    std::optional<RunTime> returned;  // since when it has had all that it needs to resume
+    std::optional<RunTime> returned;   // since when it has had all that it needs to resume
+    Duration resumes_in = kResumesIn;  // from then
   };
   struct Census {
     int members = 0;

@@ -269,8 +269,16 @@ TEST_F(Leeways, ASiteThatMissesAnEraIsBoundUntilItHearsOfIt) {
   end(cut);
   run(10ms);
   EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), kUnbound);
-  run(15100ms);
-  EXPECT_NE(extra_ms(kHostOfA, Scope::site, Ground::in_reach), kUnbound);
+  run(3100ms);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), 0) << "it was steered throughout";
+}
+
+TEST_F(Leeways, AFaultOfAFarLinkDoesNotBeginASitesWaitAgain) {
+  suffer(reboot_for_a_while, {0, 1, 2, 9, 10, 11}, 1s);
+  run(10s);
+  suffer({.action = Action::cut, .between = {1, 2}}, {}, 1s);
+  run(4100ms);
+  EXPECT_NE(extra_ms(kHostOfA, Scope::site), kUnbound);
 }
 
 TEST_F(Leeways, APowerCutOfMostServersLeavesThePaddingToo) {
