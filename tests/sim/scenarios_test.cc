@@ -174,6 +174,24 @@ fault = [
   }
 }
 
+using LeasedDissent = testing::TestWithParam<const char*>;
+
+TEST_P(LeasedDissent, IsHeldByEveryServer) {
+  const auto scenario =
+      load_scenario(fmt::format(SOURCE_DIR "/tests/sim/dissent/{}.toml", GetParam()));
+  ASSERT_TRUE(scenario) << scenario.error();
+  EXPECT_THAT(simulate(*scenario).failures,
+              testing::Each(testing::AnyOf(StartsWith("growth_violations"),
+                                           StartsWith("a sound host reported"))));
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, LeasedDissent,
+                         testing::Values("dissenter-has-no-span-yet",
+                                         "leased-news-comes-before-a-later-count",
+                                         "cluster-vote-is-replaced-first", "dissenter-has-no-lease",
+                                         "dissenter-has-only-its-sites-time",
+                                         "dissenters-leases-have-lapsed"));
+
 // All servers reboot, and most hosts of site a jump alike. Sound ones there are challenged.
 TEST(Scenarios, NearHostsThatJumpedAlikeLoseWheneverTheirServersReturn) {
   constexpr const char* kNine = R"(target = "nodes:h1,h2,h3,h4,h5,h6,h7,h8,h9", by_ms = -7)";

@@ -10,6 +10,6 @@ A scope waited for as long as the era's lead over the wall clocks was less than 
 | Measure both leads by the majority | A new era keeps that lead by construction, so this is always about zero |
 | **Delete it** | Chosen. No test had ever needed it |
 
-So [the assumption on lost floors](../../../spec/leases.md#what-it-assumes) speaks of the date again. That also ends the reported ways to lose the wait.
+So [the assumption on lost floors](../../../spec/leases.md#what-it-assumes) speaks of the cluster's present time. That also ends the reported ways to lose the wait.
 
 **Test.** `slow-wall-clocks-of-one-site-are-mended`.

@@ -23,7 +23,7 @@ struct KeptSpan {
   // Servers that rebooted regain their width at once from its old basis.
   std::optional<Estimate> before_outage;
   // A challenge doesn't show that a span is wrong, so this stays the host's vote, until news
-  // contradicts it or is as narrow, or the challenger has lost the time.
+  // contradicts it or is as narrow in every scope, or the challenger has lost the time.
   std::optional<Estimate> before_challenge;
   std::optional<Leased> leased_before_challenge;  // likewise, in the vote on leased spans
   std::array<LocalTime, 2> bettered{};            // when each edge last was
@@ -56,6 +56,9 @@ struct KeptSpan {
   const std::optional<Estimate>& vote(bool home, bool reads_cluster) const;
   // The same for leased spans, even if the last has lapsed.
   std::optional<Leased> leased_vote() const;
+  // What the spans that are held now say of the votes from before a challenge.
+  enum class Standing : uint8_t { needless, stands, refuted };
+  Standing review_challenged_votes(LocalTime now, const Era& era);
   // The counter may have stood still for so long.
   void raise(Duration lost);
   // Before news is taken, which is from another site if `away`. `needed` is when a server last

@@ -4,6 +4,7 @@
 //
 // A host whose lease has lapsed votes too, for any time. Otherwise hosts that were frozen would be
 // the last with a vote. One that has no lease votes with a readable base span, and so can dissent.
+// Hosts of other sites count too, since they outvote wrong ones in the cluster's scope.
 
 #include "protocol/recovery/handbacks.h"
 
@@ -23,12 +24,11 @@ class LeaseVote {
       }
       handback.times[scope] = time;
       expiries[scope] = expiry;
-      offered_ = true;
     }
     // As in the count of base spans, a readable cluster time decides whose dissent is heard.
     if (!is_readable(handback, Scope::cluster)) handback.times.cluster() = {};
     handback.present.reset();
-    if (offered_) votes_.add(handback, now, not_before, /*own_scopes=*/true, expiries);
+    votes_.add(handback, now, not_before, /*own_scopes=*/true, expiries);
   }
   std::optional<Handbacks::Agreed> take(LocalTime now, Handbacks::Known known) {
     known.own_scopes = true;
@@ -44,7 +44,6 @@ class LeaseVote {
   }
 
   Handbacks votes_;
-  bool offered_ = false;  // any host has had a leased span
 };
 
 }  // namespace sc

@@ -55,8 +55,9 @@ class TimeSearch {
   const std::vector<HostGroup>& sampled() const { return handbacks_.sampled(); }
 
  private:
-  void take_leases(const Handbacks::Known& known, bool was_contested, TimeState& state,
-                   LocalTime now);
+  bool fits(Handbacks::Agreed& agreed, bool disputed, TimeState& state, LocalTime now) const;
+  void take_leases(const Handbacks::Known& known, const PerScope<bool>& lacked, bool was_contested,
+                   TimeState& state, LocalTime now);
   void take(const Handbacks::Agreed& agreed, bool was_contested, TimeState& state, LocalTime now);
   void note_contest(const Handbacks::Agreed& agreed, Scope scope, const TimeState& state,
                     LocalTime now);
@@ -70,6 +71,7 @@ class TimeSearch {
   LeaseVote lease_vote_;
   HostsAhead ahead_;
   PerScope<std::optional<Challenge>> contests_;  // that votes have left
+  PerScope<bool> dissent_;                       // in any of them; see Handbacks::Agreed
 };
 
 }  // namespace sc
