@@ -1,7 +1,7 @@
 # Checking the changed tests for 0.7.0
 
 CI now [plays a late check again](ci-in-two-lanes.md), and the simulator [plays sites on threads](sites-in-parallel.md). Either could hide a wrong answer.
-A model that had written none of this read the changes, and planted failures to see whether they got through. Another model later judged [the tests that other work changed or deleted](#every-other-changed-test).
+A model that had written none of this read the changes, and planted failures to see whether they got through. Other models later judged [the tests that other work changed or deleted](#every-other-changed-test). The last audit accounts for [every such file](#all-292-files), and ends with [what is still weaker](#what-is-still-weaker).
 
 **Verdict.** Three kinds of wrong answer could be played again as if they were late. They are mended. The rule on stalls is weaker than it sounds. The simulator is as strict as it was.
 
@@ -209,3 +209,77 @@ A resume that had no cause passes this check, and is left to the leeway. This is
 | `site-that-reboots-in-a-cut-refuses` | It is 13 s longer, so that the resume is judged. The old length passes too. |
 | the cases that share scenes in `copies.py` and `leading.py`; the quorum's tests | They follow moved code, with the same faults and limits. |
 | `servers-cover-every-host` | It names the seed of the swarm that shows it, and still tries the same 300. |
+
+## All 292 files
+
+The audits above were of stretches of the history, and mostly by reading. From 0.6.0 (a6e6e6e2) to 46b849f7, 292 files were changed or deleted among the cases, the fault scenarios, the judge, the leeway, the swarm's draws, the audit, the recorded load and `docs/guarantees.md`.
+A model that had written none of them read the whole difference of each, and of the 16 tests that had moved. [A table](checking-the-changed-tests-for-0.7.0.tsv) gives each of the 292 its verdict and group.
+
+**Verdict.** Four tests had lost their check of order, and only one of those had been noticed. A fifth had never had one across its outage. All five have it now. 29 files are still weaker, and [the last table](#what-is-still-weaker) says how.
+
+| verdict | group | files | what changed |
+| --- | --- | --- | --- |
+| as strict | comments only | 10 | |
+| | lost only its feature level | 54 | The default now has to pass what level 4 did. |
+| | same faults and limits | 36 | Code moved into kits, or an option for 0.5.0 or for a feature level went. Three controls and one command have new forms. |
+| | lost an excuse, or gained a check | 18 | |
+| | open case with a new seed or scene | 7 | Each must still fail in its listed way. |
+| | judge and draws | 12 | New figures and draws, and fewer excuses. |
+| rewritten | late | 88 | A width or deadline is marked as late, which [earns a second try](#the-runner) after a stall. No limit moved, and no check of order is marked. |
+| | waits for a resume after a power cut | 8 | These are the two costs that leases were allowed, and the base spans of old agents. |
+| | runs only beside 0.6.0 | 13 | Four are deleted with the code for older releases, and [each has a twin](only-beside-0.6.0.md). |
+| | needs an operator | 4 | An objection or a gap now waits for a command. |
+| restored | deadline | 8 | below |
+| | check of order | 5 | below |
+| weaker | | 29 | below |
+
+### How they were sorted
+
+Scenarios were parsed, and compared key by key. Python was compared as syntax trees without docstrings and messages, with `late=` folded back into the verdict's condition. That sorted 62 scenarios and 76 scripts.
+To check the second script, each number in the 69 files that it folded was raised by one in turn. It noticed all 1,170 changes. Its groups also agreed with the reading.
+
+**A wrong guess: that a scenario whose text is the same is as strict.** A check of order needs a read on each side of the fault. So 87 of the 98 scenarios were played, to see in which seconds each scope refused reads.
+Nine of the others are long runs whose limits bind their reads, and two were deleted. Where a scope still refused at the end, 0.6.0 played its own file. That found the first three rows below, and `host-loses-its-cut-off-scope`.
+The old form of 32 changed scenarios was played on 46b849f7 too.
+
+### Restored
+
+Each changed scenario passed at three seeds, and each changed case three times.
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `lead-over-other-wall-clocks`, `lead-of-a-brisk-scope` | Their cut never healed. In 0.6.0 the site began an era inside it, but with leases it never read again, so they asserted nothing. | The cut heals at the old end, and the site must read within 15 s. |
+| `born-again-after-the-register-went-back` | It ended before the region had resumed beside the old host. | It runs 10 s longer, and the region must read. In 0.6.0 it never did. |
+| `era-below-inherited-stamps` | deleted | It is back with its faults, and with a heal. |
+| `site_far_from_cluster_time` | The site stayed near cluster time. No other case of doubtful windows had such a site. | A cut of 140 s at a slew of 1% puts it 1.4 s ahead. With the cluster's list alone, `order` then proves a false order. At 0.8 s it didn't. |
+| `era-from-a-backup`, `one-word-for-every-scope`, the three `*-vouched-for*`, `dead-voters-replaced`, `region-moves-in-a-cut` | A longer run, for one scope's resume, gave cluster time and the other sites as long. | Those have the old limit from the old last second on. |
+| `watch_brings_back_stale_latest` | the same | All servers must serve cluster time 4 s after `recover`. The site has 15 s from `recover`. |
+| `status_shows_hosts_wide_after_they_narrowed` | the same | Cluster time has its 10 s again, and the site 15 s from the servers' start. Asking `status` 10 s after cluster time narrowed was wrong, since a host reports its widest scope. |
+| `pause_puts_scopes_era_ahead_of_date` | 20 s for a read | 15 s |
+| `cut-heals-as-one-of-two-dies` | It was open. | It must pass, as in 0.6.0. The bug isn't gone: it shows at one of seeds 1 to 8. |
+| `first-choice-by-a-false-floor` | It had seed 3. | seed 1 |
+| `wan_commands_go_by_cut_off_server`, `move_during_upgrade_makes_strays` | They played at level 4. | They play at the default again. Their trigger can't return: an upgraded server is refused the steering, and the rule that they guarded went with 0.4.0. |
+| "an era's number fell" | deleted | It is back as it was. |
+| the leeway at a new era | 15 s for every scope | 3 s for a scope that has been steered throughout, if the era begins unattended |
+| the leeway's 15 s | They began again with a fault of any link. | Only a link of the scope's own sites does that. |
+| the sieve | It hid leased spans from the check of a resume. | It also keeps the leased span with the highest lower edge. |
+
+The first form of the leeway gave a steered scope 3 s at any new era, as the manual then promised. With it and the check of numbers, the swarm played seeds 1 to 700 and 65000001 to 65001000. No era's number fell.
+One seed more failed than before, 65000974, and seed 488 failed sooner. In both, an era began on `recover --no-host-survived`, and a site that nothing had touched refused for 7 s.
+The product does that on purpose, so the manual now says so, and the leeway allows it. That leaves no seed that only the stricter judge fails.
+
+Two mends had no unit test. `Leases.AChallengedHostKeepsItsVoteThroughAResume` and `VotingOnLeases.AHostWithNoLeaseDissentsByItsBaseSpan` now fail without them, and three planted bugs keep it so.
+
+### What is still weaker
+
+| how | tests and promises | the strict form on 46b849f7 |
+| --- | --- | --- |
+| **A scope may refuse reads for 15 s with no power cut:** if it is a region that is moved or made again, or if its dead voters are replaced. | the leeway, `dead-voters-replaced`, `region-moves-in-a-cut`, `region-returns-in-a-lower-era`, `host-loses-its-cut-off-scope`, `region-that-comes-back-starts-wide` | The first three scenarios end in refusals. In the fourth, two regions that swap names refuse for 16 s, where in 0.6.0 one refused for 4. The fifth was open for being 45 ms wide, and passes by refusing for 10 s. |
+| A scope that is still steered refuses reads when an operator begins an era of the cluster. | the leeway | It refuses for 7 s, in 2 of 1,700 seeds. |
+| An era after a restore begins up to 30 s later, since the date must pass the hosts' files. | seven scenarios, three cases, a kit and the swarm's restores | Four scenarios end before their era. Three pass, but in two of those an operator then steps in, and the third no longer sets its scene. |
+| A span may jump when its host falls back on its base span. | the judge's check of growth, `cuts.py`, promise 2 | It is the design. The simulator now excuses only one jump for each lease that has lapsed, up to the page's base span (ca21097b). `cuts.py` still bounds none. |
+| A seed was changed. | `longer-route-widens-a-site` | At 0.6.0's seed, 631000509, one read of cluster time has 4.95 ms against 4.8. |
+| A passing case is open. | `serverless-hosts-refused-just-past-3-s` | A first span has 4.08 ms against 2.08. |
+| A scene is gentler. | `liar-in-a-pair-keeps-its-site-wide`, `rewound_primary_changes_snapshot` | The first passes, but shows its defect only at some seeds. The second sets no scene. |
+| The judge counts a quorum with the product's code. | `Reach` | Other scenarios state limits without it. |
+| Promises are narrower. | `docs/guarantees.md` | Three have become assumptions, and the one on a scope's disks is wider. A scope needs a quorum of its own, and its time may step at a resume. Its wait passes 15 s after an hour away. A cut-off region outlives a site only with three sites of three servers, where the third could be one server. |
