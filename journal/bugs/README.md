@@ -653,6 +653,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`recover` gave up the step to level 4](scopes/all-disks-go-back-past-level-4.md)
 - [Another site's lost change took a host's region away](scopes/another-sites-lost-change-takes-the-region.md)
 - [A bad link widens a scope that has its own steerer](scopes/bad-links-widen-an-own-scope.md)
+- [A birth hid a step of 100 s](scopes/birth-after-a-carry-hides-a-step.md)
 - [A birth's tie is in the wrong era](scopes/birth-tie-in-the-wrong-era.md)
 - [A claim on the cluster's scope would spoil a voter's disk](scopes/claim-on-the-clusters-scope.md)
 - [A congested link to other sites cost a site its own scope](scopes/congested-wan-costs-a-site-its-scope.md)

@@ -49,7 +49,7 @@ class HoldingPermits : public testing::Test {
   void offer() { permits.offer(frame, /*is_new=*/true, *quorum, {{kClusterScope, 0, site.id}}); }
   size_t first_pins() {
     committed = quorum->take_ready().committed.value_or(committed);
-    return permits.take_committed(committed).pins.size();
+    return permits.take_committed(committed)[Scope::site].pins.size();
   }
 
   const ScopeKey site{Scope::site, id_of("a")};

@@ -39,7 +39,7 @@ void BirthHeir::on_round(const std::vector<ProbeReply>& replies, const Claimant&
 std::optional<BirthHeir::Heirloom> BirthHeir::inherit(const Permit& permit, const Roster& roster,
                                                       const Claimant& claimant,
                                                       const Claimant::Voters& present) const {
-  if (!permit.birth || permit.birth->continues) return std::nullopt;
+  if (!permit.birth || permit.birth->kind == Birth::Kind::continues) return std::nullopt;
   const Birth& birth = *permit.birth;
   Timeline line{Scope::cluster, kClusterScope};
   Witnesses after_tokens;

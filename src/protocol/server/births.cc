@@ -54,7 +54,9 @@ std::optional<TetherRequest> first_pins(ScopeKey key, const std::vector<ProbeRep
   if (chosen.empty()) return std::nullopt;
   const auto first = make(own, permit, chosen);
   if (!first) return std::nullopt;
-  Birth birth{.horizon = first->horizon, .hold = first->hold};
+  Birth birth{.horizon = first->horizon,
+              .hold = first->hold,
+              .kind = permit.past ? Birth::Kind::steps : Birth::Kind::first};
   Duration need{};
   Witnesses readable;
   ClusterTime earliest = ClusterTime::max();
@@ -130,7 +132,7 @@ void give_births(const std::vector<ProbeReply>& replies, const Roster& roster, F
 
 std::optional<TetherRequest> birth_around_leases(ScopeKey key, const ScopeReports& reports,
                                                  const Permit& permit, const Roster& roster) {
-  Birth birth{.continues = true};
+  Birth birth{.kind = Birth::Kind::continues};
   Witnesses anchors;
   std::vector<Testimony<Duration>> leads;
   ClusterTime earliest = ClusterTime::max();

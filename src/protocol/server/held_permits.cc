@@ -16,22 +16,23 @@ void HeldPermits::offer(const Frame& frame, bool is_new, const Quorum& quorum,
     offered_->permits[scope] = permit_in(frame, {scope, ids[scope]});
 }
 
-Pins HeldPermits::take_committed(const quorum::Position& committed) {
+PerScope<Pins> HeldPermits::take_committed(const quorum::Position& committed) {
   if (!offered_ || !committed.covers(offered_->position)) return {};
   held_ = *std::exchange(offered_, std::nullopt);
-  Pins first;
+  PerScope<Pins> first;
   for (const Scope scope : kScopes) {
     const auto& permit = held_.permits[scope];
     if (!permit || !permit->birth) continue;
+    first[scope].unbroken_since = permit->birth->unbroken_since();
     for (const Birth::FirstPin& pin : permit->birth->pins) {
-      first.pins.push_back({.scope = scope,
-                            .id = held_.ids[scope],
-                            .era = permit->era,
-                            .at = pin.at,
-                            .span = pin.span,
-                            .hold = permit->birth->hold,
-                            .horizon = permit->birth->horizon,
-                            .reserve = pin.reserve});
+      first[scope].pins.push_back({.scope = scope,
+                                   .id = held_.ids[scope],
+                                   .era = permit->era,
+                                   .at = pin.at,
+                                   .span = pin.span,
+                                   .hold = permit->birth->hold,
+                                   .horizon = permit->birth->horizon,
+                                   .reserve = pin.reserve});
     }
   }
   return first;

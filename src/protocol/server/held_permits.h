@@ -15,7 +15,7 @@ class HeldPermits {
   // `frame` is the quorum's payload, which may never be committed. `ids` are the server's scopes.
   void offer(const Frame& frame, bool is_new, const Quorum& quorum, const PerScope<ScopeId>& ids);
   // Takes what was offered, once `committed` covers it. Gives the first pins among it.
-  Pins take_committed(const quorum::Position& committed);
+  PerScope<Pins> take_committed(const quorum::Position& committed);
   std::optional<Permit> of(ScopeKey key) const {
     return held_.ids[key.scope] == key.id ? held_.permits[key.scope] : std::nullopt;
   }

@@ -142,13 +142,29 @@ struct Birth {
     bool valid() const { return plausible(at.ticks) && plausible(span) && !span.crossed(); }
   };
 
+  enum class Kind : uint8_t {
+    first,      // the scope has had no time
+    continues,  // the pins only hold a time that goes on by leased ones
+    steps,      // they replace a time that may have gone on into this era
+  };
+
   ClusterTime horizon;
   Duration hold{};
   std::vector<FirstPin> pins;
-  bool continues = false;  // they only hold a time that goes on by leased pins
+  Kind kind = Kind::first;
 
-  void fields(auto& visit) { visit(horizon, hold, pins, continues); }
-  bool valid() const { return plausible(horizon) && hold >= 0ns && hold <= kLongestHold; }
+  // As in ScopeTime, for whatever derives from these pins.
+  ClusterTime unbroken_since() const {
+    if (kind != Kind::steps) return {};
+    ClusterTime since;
+    for (const FirstPin& pin : pins) since = std::max(since, pin.span.latest);
+    return since;
+  }
+
+  void fields(auto& visit) { visit(horizon, hold, pins, kind); }
+  bool valid() const {
+    return plausible(horizon) && hold >= 0ns && hold <= kLongestHold && kind <= Kind::steps;
+  }
 };
 
 // What is known of the leases that a scope may have given in earlier eras.
