@@ -152,23 +152,27 @@ TEST(Slot, ALeasedOneKeepsItsEdgesInANewEra) {
 
 // Two syncs in quick succession leave a slot that waits for a handover, and then the agent pauses.
 TEST(Slot, AnAgentThatIsLateForALapseWidensNoRead) {
-  Abandoned host(1);
-  Slot slot = host.slot();
-  const Span exact = slot.estimate.span;
-  HeldLease lease{host.truth() + kLease};
-  SlotChain chain;
-  for (const Duration at : {0ms, 50ms}) {
-    slot.estimate = {host.slot().estimate.as_of + at, {exact.earliest + at, exact.latest + at}};
-    lease.base = {slot.estimate.as_of, slot.estimate.span.padded(1ms)};
-    chain.advance(slot, /*doubted=*/false, 0ns, {}, lease);
+  // A third may have renewed only the leased span.
+  for (const Duration last_sync : {50ms, 100ms}) {
+    Abandoned host(1);
+    Slot slot = host.slot();
+    const auto [first, exact, basis] = slot.estimate;
+    HeldLease lease{host.truth() + kLease};
+    SlotChain chain;
+    for (Duration at{}; at <= last_sync; at += 50ms) {
+      slot.estimate = {first + at, {exact.earliest + at, exact.latest + at}};
+      if (at <= 50ms) lease.base = {slot.estimate.as_of, slot.estimate.span.padded(1ms)};
+      chain.advance(slot, /*doubted=*/false, 0ns, {}, lease);
+    }
+    const LocalTime late = first + 2 * kLease;
+    const Duration read = chain.slot().with_base(lease.base.value()).at(late).half_width();
+    slot.estimate = lease.base.value();
+    slot.baseline.reading.counter = late;
+    chain.advance(slot, /*doubted=*/false);
+    if (chain.lease()) chain.hand_over(late);
+    ASSERT_FALSE(chain.lease());
+    EXPECT_LE(chain.slot().at(late).half_width(), read + 100ns) << last_sync.count();
   }
-  const LocalTime late = slot.estimate.as_of + 2 * kLease;
-  const Duration read = chain.slot().with_base(lease.base.value()).at(late).half_width();
-  slot.estimate = lease.base.value();
-  chain.advance(slot, /*doubted=*/false);
-  ASSERT_TRUE(chain.hand_over(late));
-  ASSERT_FALSE(chain.lease());
-  EXPECT_LE(chain.slot().at(late).half_width(), read + 100ns);
 }
 
 TEST(Slot, IsRightOrRefusesAfterAnyJumpOfOneClock) {

@@ -9,6 +9,8 @@ In the published chain, a handover then puts the new edge in. Nothing hands over
 
 **Rule: what takes a leased slot's place is no wider than what readers would have fallen back on.** The agent takes the narrower of the two.
 
+Our first form compared them as of the new estimate, which after a lapse is seconds old. The [narrower judge](../../judging-leases.md#what-a-lapse-may-cost) found that at once, at seed 66200021, by 24 µs. The old one passed it.
+
 | option | why not |
 | --- | --- |
 | Make the handovers that are due at the lapse | The smallest gains get no handover, so one seed would still leap by 6 µs. |

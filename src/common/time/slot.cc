@@ -101,7 +101,8 @@ LocalTime handover_of(const Side& side, const DelayedSlot& slot, const Undelayed
 // estimate alone, and the chain's slot may be wider than that for want of a handover.
 DelayedSlot no_wider_than_fallback(const DelayedSlot& base, LocalTime now) {
   const DelayedSlot fallback = DelayedSlot::of(base.undelayed(), {});
-  return width(fallback.at(now)) < width(base.at(now)) ? fallback : base;
+  const LocalTime at = std::min(now, base.slot.estimate.as_of + kLater);
+  return width(fallback.at(at)) < width(base.at(at)) ? fallback : base;
 }
 
 }  // namespace
@@ -225,8 +226,9 @@ void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised,
     if (const auto kept = std::exchange(base_, nullptr); kept && !doubted) {
       last_base = *kept;
       raise_upper_edges(last_base, more);
-      if (aged_to(undelayed, last_base))
-        last_base = no_wider_than_fallback(last_base, undelayed.estimate.as_of);
+      // After a lapse the estimate is seconds old, and only the baseline tells the present.
+      const LocalTime now = std::max(undelayed.estimate.as_of, undelayed.baseline.reading.counter);
+      if (aged_to(undelayed, last_base)) last_base = no_wider_than_fallback(last_base, now);
     }
     if (!lease && outlasts_lease(DelayedSlot::of(undelayed, last_base, trail))) return;
     if (lease && lease->base) {
