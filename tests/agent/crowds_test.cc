@@ -276,23 +276,6 @@ TEST(Crowds, ThatAllGrowWideAtOnceDoNotDoubleTheirRequests) {
   }
 }
 
-TEST(Crowds, AsGuestsOfASiteWithoutHostsShareAMark) {
-  Crowd world;
-  for (const char name : {'a', 'c'}) {
-    for (FakeServer& server : world.site(name)) server.up = false;
-  }
-  for (size_t n = 0; n < kHosts; ++n) world.hosts[n].jitter = n % 20 == 0 ? 3ms : 300us;
-  world.run(15s);
-  uint64_t to_the_widest = 0;
-  uint64_t to_others = 0;
-  world.on_reply = [&](const World::Packet& reply) {
-    ++(reply.host % 20 == 0 ? to_the_widest : to_others);
-  };
-  world.run(10s);
-  ASSERT_EQ(world.guests(), kHosts);
-  EXPECT_GT(to_the_widest, to_others / 19 * 2);
-}
-
 TEST(Crowds, AsGuestsLeaveTheExtraRequestsToTheWidest) {
   Crowd world;
   for (FakeServer& server : world.site('a')) server.up = false;

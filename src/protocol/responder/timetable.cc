@@ -21,7 +21,6 @@ constexpr double kUnderIfPaced = 0.5;
 constexpr double kUnderIfOverfull = 0.85;
 constexpr double kUnderAtFullShare = 0.7;
 constexpr double kUnderPerSurplus = 20;
-constexpr Duration kLeastGuestsMark = 10us;  // it moves by a share of itself
 // Hosts may ask more often than the cluster's poll, as they do while a server wants their time. So
 // a long poll must leave room for a pace.
 constexpr Duration kLongestUnpaced = Settings{}.host_poll;
@@ -46,12 +45,7 @@ void Timetable::on_request(const HostRequest& request, bool local) {
   const Duration waited = std::min<Duration>(said.waited_us * 1us, period_ * 5 / 4);
   seen_.waits += waited;
   ++(waited > 0ns ? seen_.agents : seen_.others);
-  if (!local) {
-    if (request.aim_ns == 0) return;
-    seen_.guests_waits += waited;
-    move_guests_mark(Duration{request.aim_ns});
-    return;
-  }
+  if (!local) return;
   if (said.last_lost) {
     network_.on_report(said.last_asked_ms * 1ms, std::nullopt);
   } else if (request.round_trip_us > 0) {
@@ -79,13 +73,6 @@ void Timetable::move_mark(Duration hop) {
   if (far_under && far_under_ > 0.25) mark_ -= scaled(mark_, 1 / std::clamp(hosts_, 3.0, 64.0));
 }
 
-// Their median. It moves quickly as the first of them arrive.
-void Timetable::move_guests_mark(Duration hop) {
-  const double step = hop > guests_mark_ ? kUnderIfPaced : kUnderIfPaced - 1;
-  guests_mark_ += scaled(guests_mark_, step / std::max(guests_, 8.0));
-  guests_mark_ = std::max(guests_mark_, kLeastGuestsMark);
-}
-
 // The period at which the hosts would fill this share of the network, or the thread's share.
 Duration Timetable::period_to_fill(double share) const {
   const double cost = busy_ / std::max(agents_rate_ + others_rate_, 1.0);
@@ -107,7 +94,6 @@ void Timetable::on_load(double busy, Duration over, Duration poll) {
   const double counted = 1.0 * seen_.waits / over;
   const double noise = 3 / std::sqrt(static_cast<double>(seen_.agents + 1));
   approach(hosts_, counted, 1.0 * over / period_ / (counted > hosts_ * (1 + noise) ? 0.5 : 1.5));
-  approach(guests_, 1.0 * seen_.guests_waits / over, 1.0 * over / period_);
   seen_ = {};
 
   const Duration fills = std::min(period_to_fill(kNetworksShare),

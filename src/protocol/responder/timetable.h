@@ -42,20 +42,16 @@ class Timetable {
   Duration pace() const { return std::max(need_, longest_need_); }
   // 0 until a host has reported a hop.
   Duration mark() const { return mark_ > 0ns ? mark_ + relief_ : 0ns; }
-  // The same for paced hosts of other sites, whose hops leave out the way here.
-  Duration guests_mark() const { return guests_mark_ > 0ns ? guests_mark_ + relief_ : 0ns; }
 
  private:
   // Since the last `on_load`.
   struct Seen {
-    Duration waits{};         // of the hosts, each shared among the servers that it asks
-    Duration guests_waits{};  // of those that move the guests' mark
-    size_t agents = 0;        // requests that keep to the timetable
-    size_t others = 0;        // remote reads, probes, retries and floods
+    Duration waits{};   // of the hosts, each shared among the servers that it asks
+    size_t agents = 0;  // requests that keep to the timetable
+    size_t others = 0;  // remote reads, probes, retries and floods
   };
 
   void move_mark(Duration hop);
-  void move_guests_mark(Duration hop);
   double capacity() const { return std::min(network_.requests_per_s(), declared_); }
   Duration period_to_fill(double share) const;
 
@@ -65,11 +61,9 @@ class Timetable {
   Duration need_{};
   Duration longest_need_{};
   Duration mark_{};
-  Duration guests_mark_{};
-  Duration relief_{};  // added to both while the network is over half full
+  Duration relief_{};  // added to it while the network is over half full
   double declared_ = Capacity::kUnknown;
   double hosts_ = 0;
-  double guests_ = 0;
   double far_under_ = 0;  // the share of the last few hops that were far under the mark
   // Means over a third of a second.
   double busy_ = 0;
