@@ -272,6 +272,20 @@ TEST_F(Crowd, IsGivenAHigherMarkAtOnceWhenTheNetworkFills) {
   EXPECT_NEAR(timetable.mark() / 1us, mark / 1us, 5);
 }
 
+TEST_F(Crowd, IsGivenAPeriodsDriftMoreOnlyWhenTheNetworkIsFull) {
+  timetable.declare_capacity(10'000);
+  const auto rise_at = [&](double requests_per_s) {
+    flood = 0;
+    pass(10s);
+    const Duration mark = timetable.mark();
+    flood = requests_per_s - rate();
+    pass(kStep);
+    return 1.0 * (timetable.mark() - mark) / (period() / kTimePerDrift);
+  };
+  EXPECT_NEAR(rise_at(7500), 0.25, 0.05);
+  EXPECT_GT(rise_at(10'000), 0.9);
+}
+
 TEST_F(Crowd, IsNotSlowedByDelaysThatSpareTheQuickerExchanges) {
   stall = 20ms;
   pass(1s);

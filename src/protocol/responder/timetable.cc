@@ -103,8 +103,9 @@ void Timetable::on_load(double busy, Duration over, Duration poll) {
 
   // Early rounds lengthen a queue, which brings more of them, and a longer pace takes a period to
   // act. So the mark rises at once as the network's second half fills. When that is full, the mark
-  // is higher by half the drift over a period, and few hosts come early.
-  relief_ = scaled(period_ / kTimePerDrift, std::clamp(arrivals / capacity() - 0.5, 0.0, 0.5));
+  // is higher by the drift over a period, and few hosts come early.
+  const double load = arrivals / capacity();
+  relief_ = scaled(period_ / kTimePerDrift, load > kSaturated ? 1 : std::max(load - 0.5, 0.0));
 }
 
 }  // namespace sc
