@@ -191,6 +191,34 @@ TEST(Crowds, ThatLoseTheirSiteLoseNoRoundToOneSilentContact) {
   for (const auto& [host, rounds] : rounds_to_leave) ASSERT_LE(rounds, kRoundsToFail + 2);
 }
 
+TEST(Crowds, LoseNoRoundToTheLastReplyOfTheirSite) {
+  for (size_t number = 0; number < 4; ++number) {
+    World world;
+    world.add_servers("a", 6);
+    world.add_servers("b", 3);
+    world.change_settings([](Settings& settings) { settings.regions = {{"r", {"a", "b"}}}; });
+    const auto home = world.servers | std::views::take(6);
+    for (FakeServer& server : home) server.responder.declare_capacity(250);
+    world.add_hosts("a", kHosts);
+    const FakeHost& host = world.hosts[number];
+    size_t survivor = 0;
+    world.on_reply = [&](const World::Packet& reply) {
+      if (reply.host == number) survivor = reply.server;
+    };
+    world.run(8s);
+    world.run(host.agent.next_timer() - world.instant(host).ticks - 1us);
+    for (FakeServer& server : home) server.up = &server == &world.servers[survivor];
+    world.on_reply = [&](const World::Packet& reply) {
+      if (reply.host == number) world.servers[survivor].up = false;
+    };
+    const uint64_t before = host.agent.counts().rounds;
+    while (host.agent.report().other_site == 0 && host.agent.counts().rounds < before + 10)
+      world.run(1ms);
+    // One has the last reply, one is silent, one asks the contacts, and one their site.
+    EXPECT_LE(host.agent.counts().rounds - before, 4) << number;
+  }
+}
+
 TEST(Crowds, MakeUpForOneLateReplyWithinTheRound) {
   Crowd world;
   const auto rounds_in = [&](Duration length) {
@@ -230,6 +258,36 @@ TEST(Crowds, ThatStartInAQueueAreNarrowAndSpreadOutOnceItIsGone) {
   world.run(5s);
   for (const FakeServer& server : world.site('a'))
     EXPECT_GT(server.requests, world.requests_to('a') / 5);
+}
+
+TEST(Crowds, ThatWaitedInAQueueForTheFirstTimeSoonNoticeADeath) {
+  Crowd world;
+  for (FakeServer& server : world.servers) {
+    server.has_time = false;
+    server.detour = 80ms;
+  }
+  world.add_hosts("a", kHosts);
+  world.run(3s);
+  for (FakeServer& server : world.servers) server.detour = 0ms;
+  world.run(1s);
+  for (FakeServer& server : world.servers) server.has_time = true;
+  world.run(2 * kLongestSilence);
+  for (FakeServer& server : world.site('a')) server.up = false;
+  const auto newcomers = world.hosts | std::views::drop(kHosts);
+  std::vector<uint64_t> rounds;
+  for (const FakeHost& host : newcomers) rounds.push_back(host.agent.counts().rounds);
+  std::vector<Duration> timeouts;
+  for (Duration time{}; time < kLongestSilence; time += 1ms) {
+    world.run(1ms);
+    for (size_t n = 0; n < kHosts; ++n) {
+      const FakeHost& host = world.hosts[kHosts + n];
+      if (host.agent.counts().rounds != rounds[n] + 1) continue;
+      timeouts.push_back(host.agent.next_timer() - world.instant(host).ticks);
+      rounds[n] = UINT32_MAX;
+    }
+  }
+  ASSERT_EQ(timeouts.size(), kHosts);
+  EXPECT_LE(std::ranges::max(timeouts), 100ms);
 }
 
 TEST(Crowds, KeepTheirPaceWhileTheClusterStarts) {

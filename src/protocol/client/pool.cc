@@ -240,13 +240,17 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, LocalTi
   source.needs_hosts = source.supply.cluster() != Supply::steered || reply.wants_handback;
   source.misses = gave_time ? 0 : std::min(source.misses + 1, 99);
   if (!gave_time || rebooted) source.samples.reset();
+  const bool paced = reply.pace_us > 0;
+  // Once a crowd's queue has gone, the waits in it must not make the host slow to notice a death.
+  // The path knows nothing of a queue that only replies without time have met.
+  if (paced && round_trip - Duration{reply.queued_ns} < waits_.least() / kQueueOverTrip)
+    waits_ = {};
   const bool favourite = &source < sources_.data() + kMostFavourites;
   if (favourite || waits_.last() == 0ns) time_reply(round_trip);
   last_wait_ = round_trip;
   const Duration before =
       std::exchange(source.round_trip, std::max(round_trip - Duration{reply.queued_ns}, 1ns));
   if (!gave_time) return rebooted;
-  const bool paced = reply.pace_us > 0;
   if (paced && source.round_trip < path_.least() / kQueueOverTrip) forget_queue(round_trip);
   note_trip(source, before);
   trusted_floor_ = ballot.trust().floor(floor());
@@ -385,14 +389,14 @@ Source* Pool::to_probe(LocalTime now, Duration period, bool all) {
 
 bool Pool::close_round(Duration own, Duration limit, LocalTime now, const Ballot& ballot) {
   if (std::ranges::none_of(sources_, &Source::asked)) return false;
-  const auto is_good = [&](const Source& source) { return source.good(ballot); };
-  Round round{.dry = std::ranges::none_of(sources_, is_good),
+  Round round{.good = good(ballot),
+              .dry = good(ballot) == 0,
               .starting = own == 0ns && !ballot.is_remote()};
   distance_ = path_.least();
   split_ = is_split(ballot, edition_.site);
   for (Source& source : sources_) {
     const bool voted = source.asked && source.voted(ballot);
-    round.asked += source.asked ? 1 : 0;
+    round.silences += source.pending ? 1 : 0;
     round.missed |= source.asked && !voted;
     round.mute &= !source.voted(ballot) && (!source.asked || source.pending);
     if (source.pending) {
@@ -431,8 +435,9 @@ void Pool::judge(const Round& round, Duration own, Duration limit, LocalTime now
     return;
   counted_ = now;
   health_.add(urgent ? std::max(health, Health::wide) : health);
-  const bool gone = silent() && own > 0ns && pace() > 0ns && !congested() &&
-                    round.asked >= std::min(sources_.size(), kSilencesOfALostSite);
+  // The last reply of a dying site must not cost a host a whole pace.
+  const bool gone = round.good < needed() && own > 0ns && pace() > 0ns && !congested() &&
+                    round.silences >= std::min(sources_.size(), kSilencesOfALostSite);
   if (urgent || gone) health_.fail();
 }
 
