@@ -110,3 +110,10 @@ So we judged each phase from the 151 to 159 records that cover it. Order is chec
 - With 400 hosts a server, starved servers still name paces of 0.35 to 1 s. 0.6.0's were longer. Four traced runs, with and without the three rules, did not show it again.
 - Guests that draw a site with starved servers stay there.
 - A mild queue is kept at once only if over 1% of a rush's requests happen to be lost. Otherwise it takes three strikes, and 10 to 30 s.
+
+## The next questions
+
+[The guests' mark](#a-mark-for-guests) gained in one of two runs here, and costs two simulated benchmarks their limits. One machine has no starved hosts and no queue ahead of its servers, so the 29 are asked again:
+
+1. Is the mark worth keeping, or a simpler form of it? The rules take turns within a run.
+2. In turn with 0.6.0, how wide is the code that is to be released, with 5,000 and with 400 hosts a server?
