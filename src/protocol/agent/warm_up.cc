@@ -44,7 +44,7 @@ void WarmUp::review(const Look& span, const Finder& finder, Schedule& schedule, 
   const bool met = !queued && hop <= std::max(mark + drift, kShortHop);
   // With a floor, the narrowest site may be the last to answer. A short hop is not worth the wait.
   // Until the chosen site has answered, the span is another's, and `hop` says nothing of it.
-  const bool choosing = (finder.is_choosing() && hop > kLongestLocalHop) ||
+  const bool choosing = (finder.is_choosing() && hop > kShortHop) ||
                         (finder.is_away() && pool.good(finder.ballot()) < pool.needed());
   // The first answers may have come with the news of which servers are the anchors.
   const bool settled =

@@ -20,6 +20,15 @@ bool is_among(const Contact& contact, std::span<const Source> sources) {
 
 }  // namespace
 
+Inquiry Contact::ask_afresh(LocalTime now, uint64_t random) {
+  nonce = nonce_from(random);
+  asked = now;
+  first = 0;
+  repeated = false;
+  state = State::unanswered;
+  return {address, nonce, Listing::servers_site};
+}
+
 void Scouts::turn_round(std::span<const Address> contacts) {
   if (!std::ranges::equal(contacts, contacts_ | std::views::take(contacts.size()), {}, {},
                           &Contact::address)) {
@@ -53,14 +62,9 @@ void Scouts::ask(size_t most, const auto& due, LocalTime now, Random& random,
     next->patience = std::clamp(4 * next->patience, kIfBetter + 1, answered ? kIfWorse : kIfDown);
     // A request that may still be on its way is repeated, so that quick rounds don't outrun it.
     next->repeated = next->awaited() && std::chrono::abs(now - next->asked) <= kFarthestReply;
-    if (!next->repeated) {
-      next->nonce = nonce_from(random());
-      next->asked = now;
-      next->first = 0;
-      next->state = Contact::State::unanswered;
-    }
     next->rested = 0;
-    out.push_back({next->address, next->nonce, Listing::servers_site});
+    out.push_back(next->repeated ? Inquiry{next->address, next->nonce, Listing::servers_site}
+                                 : next->ask_afresh(now, random()));
   }
 }
 
@@ -93,11 +97,10 @@ void Scouts::forget_regions() {
 
 bool Scouts::awaits_replies() const { return std::ranges::any_of(contacts_, &Contact::awaited); }
 
-void Scouts::retry_silent() {
+void Scouts::retry_silent(bool afresh) {
   for (Contact& contact : contacts_) {
-    if (contact.answered_plainly()) continue;
-    contact.patience = 0;
-    contact.nonce = 0;
+    if (!contact.answered_plainly() || contact.first != 0) contact.patience = 0;
+    if (!contact.answered_plainly() && afresh) contact.nonce = 0;
   }
 }
 

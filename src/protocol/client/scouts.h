@@ -33,6 +33,8 @@ struct Contact {
 
   bool awaited() const { return nonce != 0 && (state == State::unanswered || first != 0); }
   bool answered_plainly() const { return state == State::answered && !repeated; }
+  // Voids its earlier requests.
+  Inquiry ask_afresh(LocalTime now, uint64_t random);
 };
 
 // Which contacts a round asks.
@@ -53,8 +55,8 @@ class Scouts {
   void seek_region(std::span<const Source> in_use, LocalTime now, Random& random,
                    std::vector<Inquiry>& out);
   void forget_regions();
-  // Those whose offer is unknown or in doubt are asked afresh, and at once.
-  void retry_silent();
+  // Those whose offer is unknown or in doubt are asked again at once.
+  void retry_silent(bool afresh);
   // Whether a site other than that of the servers `in_use` may yet offer better.
   bool awaits_offers(std::span<const Source> in_use) const;
   // Whether a request is unanswered.
