@@ -88,13 +88,15 @@ struct Signs {
   Duration paid{};
 };
 
+bool is_far_more(Duration paid, Duration than) { return paid > 2 * than + kMuchWider; }
+
 // A site that pays goes on doing so while one route is left, also under a new steerer. That is no
 // sign among many routes, since a congestion of all of them shows on some first.
 bool is_worse(const Signs& one, const Signs& other) {
   if (one.longer != other.longer) return one.longer > other.longer;
   if (one.frayed != other.frayed) return one.frayed > other.frayed;
   if (one.could_go_alone != other.could_go_alone) return other.could_go_alone;
-  return one.longer == 1 && one.paid > 2 * other.paid + kMuchWider;
+  return one.longer == 1 && is_far_more(one.paid, other.paid);
 }
 
 }  // namespace
@@ -128,7 +130,14 @@ struct Routes::Survey {
   std::map<SiteId, Duration> reserve;
   std::map<SiteId, Signs> signs;
   std::vector<std::pair<SiteId, SiteId>> longer;
-  bool lacks_a_site = false;  // which the reserves may have counted on as a shortcut
+  bool lacks_a_site = false;
+
+  // Whether the reserves of two sites may have counted on a third, which is absent or slow now.
+  bool lacks_a_shortcut(SiteId a, SiteId b) const {
+    const Duration most = std::max(signs.at(a).paid, signs.at(b).paid);
+    const auto is_slow = [&](const auto& site) { return is_far_more(site.second.paid, most); };
+    return lacks_a_site || std::ranges::any_of(signs, is_slow);
+  }
 };
 
 bool Routes::layout_changed(const Topology& topology) {
@@ -154,7 +163,7 @@ void Routes::measure(Survey& survey, const Group& group, const Evidence& evidenc
       const Duration trip = between(here, there, direct);
       UsualTrip& usual = trips_[{a, b}];
       const bool fits = need < survey.reserve[a] + survey.reserve[b] + kMuchWider;
-      usual.add(trip, fits || (survey.lacks_a_site && a != b), now);
+      usual.add(trip, fits || (a != b && survey.lacks_a_shortcut(a, b)), now);
       if (usual.is_longer()) {
         survey.longer.emplace_back(a, b);
         for (const SiteId end : {a, b}) ++survey.signs[end].longer;
