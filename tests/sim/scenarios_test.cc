@@ -244,7 +244,7 @@ TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
 }
 
 TEST(Swarm, DrawsOverFourFaultsASeed) {
-  for (uint64_t first = 1; first <= 400; first += 50) {
+  for (uint64_t first = 1; first <= 700; first += 50) {
     size_t faults = 0;
     for (uint64_t seed = first; seed < first + 50; ++seed)
       faults += draw_scenario(seed).faults.size();
@@ -256,7 +256,8 @@ using Seeds = testing::TestWithParam<uint64_t>;
 
 // By seed, the start of the one failure that an open bug causes.
 const std::map<uint64_t, std::string_view> kOpenSeeds{
-    {18, "reads refused with no fault in force"},  // scope-waits-for-its-floor-in-a-new-era
+    {18, "reads refused with no fault in force"},   // scope-waits-for-its-floor-in-a-new-era
+    {488, "reads refused with no fault in force"},  // a site refuses after an operator's new era
 };
 
 TEST_P(Seeds, FailOnlyByOpenBugs) {
@@ -271,7 +272,7 @@ TEST_P(Seeds, FailOnlyByOpenBugs) {
 }
 
 // Each seed is a test of its own, because a few take a hundred times as long as the rest.
-INSTANTIATE_TEST_SUITE_P(Swarm, Seeds, testing::Range<uint64_t>(1, 401),
+INSTANTIATE_TEST_SUITE_P(Swarm, Seeds, testing::Range<uint64_t>(1, 701),
                          [](const auto& seed) { return fmt::format("seed_{}", seed.param); });
 
 }  // namespace
