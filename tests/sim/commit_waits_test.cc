@@ -71,12 +71,12 @@ Roster roster_of(const Scenario& scenario) {
   return roster;
 }
 
-void expect_to_match(const SiteWaits& estimate, const Report& report, double share = 0.1) {
+void expect_to_match(const SiteWaits& estimate, const Report& report) {
   const auto compare = [&](const std::vector<SiteReport>& sites, Scope scope) {
     for (const SiteReport& site : sites) {
       const double simulated = site.commit_wait.value().median;
       const double estimated = to_ms(estimate.at(site.name)[scope].value());
-      EXPECT_NEAR(estimated, simulated, std::max(simulated * share, 0.1))
+      EXPECT_NEAR(estimated, simulated, std::max(simulated / 10, 0.1))
           << site.name << ", in the scope of its " << name_of(scope);
     }
   };
@@ -85,7 +85,7 @@ void expect_to_match(const SiteWaits& estimate, const Report& report, double sha
 }
 
 // Every placement is foretold from the statuses of the first run alone.
-void expect_status_to_foretell(const Scenario& layout, Duration run = 5s, double share = 0.1) {
+void expect_status_to_foretell(const Scenario& layout, Duration run = 5s) {
   Scenario present = plain(layout);
   present.duration = run;
   ClusterView view{roster_of(present)};
@@ -103,7 +103,7 @@ void expect_status_to_foretell(const Scenario& layout, Duration run = 5s, double
     changed.settings.anchor_sites = placement.favoured.value_or(Region{}).sites;
     SCOPED_TRACE(fmt::format("{} places, favouring [{}]", placement.places.size(),
                              fmt::join(changed.settings.anchor_sites, ", ")));
-    expect_to_match(placement.waits, simulate(changed), share);
+    expect_to_match(placement.waits, simulate(changed));
   }
 }
 
@@ -125,10 +125,7 @@ using CommitWaitsOfADrawnLayout = testing::TestWithParam<uint32_t>;
 
 TEST_P(CommitWaitsOfADrawnLayout, AreForetoldByStatus) {
   // Here site a's steerer takes office too late to build on the birth, and waits out two holds.
-  const Duration run = GetParam() == 201 ? 12s : 5s;
-  // Here site f's estimate is 7 to 12% low, by the noise of the measured round trips.
-  const double share = GetParam() == 204 ? 0.125 : 0.1;
-  expect_status_to_foretell(drawn_layout(GetParam()), run, share);
+  expect_status_to_foretell(drawn_layout(GetParam()), GetParam() == 201 ? 12s : 5s);
 }
 
 // Round trips can't show that a loop of sites is quicker one way, so here none is. They are
