@@ -23,13 +23,10 @@ namespace {
 constexpr Duration kLeadWorthTelling = 1s;
 
 template <class T>
-Duration quantile(const std::vector<T>& all, Duration T::* part, double share = 0.5) {
+Duration median(const std::vector<T>& all, Duration T::* part) {
   auto values = mapped(all, part);
   std::ranges::sort(values);
-  const double rank = share * static_cast<double>(values.size() - 1);
-  const Duration below = values[static_cast<size_t>(std::floor(rank))];
-  const Duration above = values[static_cast<size_t>(std::ceil(rank))];
-  return below + scaled(above - below, rank - std::floor(rank));
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
 }
 
 void add_server(Serving& sum, const ServerStatus* status, Scope scope, ScopeId id) {
@@ -315,9 +312,9 @@ std::vector<SitePair> measured_pairs(const ClusterView& view) {
   pairs.reserve(reports.size());
   for (const auto& [sites, all] : reports) {
     SitePair& pair = pairs.emplace_back(std::ranges::min(all, {}, &SitePair::round_trip));
-    pair.skew = quantile(all, &SitePair::skew);
-    // Pins must fit the worst link, but it has two ends, and the better report of them counts.
-    pair.lateness = quantile(all, &SitePair::round_trip, 0.75) - pair.round_trip;
+    pair.skew = median(all, &SitePair::skew);
+    // Pins must fit every link, and each report is already the best of one server's.
+    pair.lateness = std::ranges::max(all, {}, &SitePair::round_trip).round_trip - pair.round_trip;
   }
   return ranked(std::move(pairs), view.roster);
 }
@@ -331,8 +328,7 @@ Geography geography_of(const ClusterView& view) {
       trips[member->site].push_back(status.local_trip);
   }
   for (const auto& [site, all] : trips) {
-    geography.local_trips[site] = {quantile(all, &LocalTrip::least),
-                                   quantile(all, &LocalTrip::usual)};
+    geography.local_trips[site] = {median(all, &LocalTrip::least), median(all, &LocalTrip::usual)};
   }
   return geography;
 }
