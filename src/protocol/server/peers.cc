@@ -184,7 +184,8 @@ void Peers::report_detours(const std::vector<ServerId>& anchors,
   for (const Peer& peer : peers_) {
     if (peer.replaced || topology.site_of(peer.server) != peer.site || !outside(peer.site))
       continue;
-    if (const Duration slack = slack_of(peer, now, rates); slack < loosest)
+    // A chain uses each link one way, so a lopsided link helps though its round trip is no better.
+    if (const Duration slack = slack_of(peer, now, rates); slack / 2 < loosest)
       nearest.emplace(slack, &peer);
   }
   for (const auto& [slack, peer] : nearest) {
