@@ -13,4 +13,4 @@ The first two rows had five causes: [a step that ended a lease](wall-step-ends-a
 [a first lease](../windows/first-lease-in-a-new-era-looks-like-a-jump.md) (1217), and [the judge](../../judging-leases.md#what-a-lapse-may-cost) (235).
 
 Two forecasts of commit waits were loosened at about the same time, in 86353196, and a second reader rejected that.
-One plays 12 s in place of 5. The other allows 12.5% in place of 10%, since the estimate fell from 1.28–1.33 ms to 1.23–1.31 for a reason that was not found.
+One still plays 12 s in place of 5, and the other has its limit of 10% again. [A later entry](../../sorting-the-wide-seeds.md) has the causes of those, and of many wide seeds, 1054 among them.
