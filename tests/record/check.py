@@ -138,13 +138,15 @@ def judge(d):
         )
 
     def falls_back(host, e):
-        """On its base span: after 9 s of widening, or to under 5 ms as its agent is stopped."""
+        """On its base span: after 8 s of widening, or as its agent is stopped. That span was
+        healthy, and after a lapse has widened for as long as the faults have lasted."""
         stopped = any(
             x["do"] == "term" and host in x["nodes"] and 0 < e["t"] - x["a"] < S // 2
             for x in of("fault")
         )
         lapsed = e["other"] > 350e-6 * 8 * S
-        return e["scope"] != "cluster" and (lapsed or stopped and e["other"] + e["by"] < 5e6)
+        limit = 5e6 + 350e-6 * (e["t"] - episode(e["t"])["a"]) * lapsed
+        return e["scope"] != "cluster" and (lapsed or stopped) and e["other"] + e["by"] < limit
 
     # C37: a scope waits for its leases only if it may have lost something, and for 15 s at most.
     for ep in episodes:
@@ -152,9 +154,15 @@ def judge(d):
         c["episodes_with_a_resume"] += bool(waits)
         if waits and waits[-1]["a"] > ep["b"] + 15 * S:
             bad("C37_long_wait", waits[-1]["a"], waits[-1]["scopes"])
-        causes = "kill", "jump", "member", "regions", "unmask", "unsaving"
-        if waits and not any(x["what"] in causes and ep["a"] <= x["a"] <= ep["b"] for x in log):
-            bad("C37_needless_wait", waits[0]["a"], waits[0]["scopes"])
+        during = [x for x in log if ep["a"] <= x["a"] <= ep["b"]]
+        if any(x["what"] in ("member", "regions", "unmask", "unsaving") for x in during):
+            continue
+        hit = {x["node"] for x in during if x["what"] in ("kill", "jump")}
+        before = [e for e in steady if e["a"] < ep["a"]][-1]
+        for name in {name for x in waits for name in x["scopes"]}:
+            own = {n for n in before["members"] if site[n] in before["regions"].get(name, [name])}
+            if 3 * len(own & hit) <= len(own):  # a quorum has kept running
+                bad("C37_needless_wait", waits[0]["a"], name, sorted(hit))
     # Order, commit waits, ids, rates, growth and the refusal limit: the recorder judged every read.
     # Order again here, on its sample.
     own = collections.defaultdict(list)

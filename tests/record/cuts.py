@@ -212,8 +212,8 @@ def judge_reads() -> None:
 
 
 def judge_rates() -> None:
-    """A narrower scope's time may step after a power cut, where the recorder flags it. Between
-    those, one time within the rate limits must pass through all of its spans."""
+    """A narrower scope's time may step once a power cut's leases have lapsed. Between
+    those steps, one time within the rate limits must pass through all of its spans."""
     rows = np.fromfile(w.D / "rows", np.int64).reshape(-1, 8)
     good = rows[(rows[:, 0] >= 0) & (rows[:, 6] == 0) & (rows[:, 1] > 0)]
     most = 2.5e-6 * w.ppm * 1.001
@@ -221,7 +221,8 @@ def judge_rates() -> None:
         reads = good[(good[:, 1] == scope) & (good[:, 7] == identity)]
         reads = reads[np.argsort(reads[:, 3])]
         reads[len(reads) // 2 :, 4:6] += S * (FORGE == "rate")
-        for part in filter(len, np.split(reads, np.searchsorted(reads[:, 3], power_cuts))):
+        steps = np.searchsorted(reads[:, 3], [at + LEASE_S * S for at in power_cuts])
+        for part in filter(len, np.split(reads, steps)):
             began, ended, low, high = (part[:, 2:6] - part[0, [2, 2, 4, 4]]).T
             earlier = np.searchsorted(ended, began) - 1
             ceiling = np.minimum.accumulate(high - (1 + most) * began)[earlier]
