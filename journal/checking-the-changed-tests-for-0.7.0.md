@@ -266,6 +266,8 @@ Each changed scenario passed at three seeds, and each changed case three times.
 
 The first form of the leeway gave a steered scope 3 s at any new era, as the manual then promised. With it and the check of numbers, the swarm played seeds 1 to 700 and 65000001 to 65001000. No era's number fell.
 One seed more failed than before, 65000974, and seed 488 failed sooner. In both, an era began on `recover --no-host-survived`, and a site that nothing had touched refused for 7 s.
+
+A later commit lets such a scope go on, so the leeway gives it 3 s after any new era again.
 The product does that on purpose, so the manual now says so, and the leeway allows it. That leaves no seed that only the stricter judge fails.
 
 Two mends had no unit test. `Leases.AChallengedHostKeepsItsVoteThroughAResume` and `VotingOnLeases.AHostWithNoLeaseDissentsByItsBaseSpan` now fail without them, and three planted bugs keep it so.

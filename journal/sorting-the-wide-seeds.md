@@ -25,7 +25,7 @@ It also holds its span back for any hop over 0.1 ms, where the limit was 1.25 ms
 The lost packet is too rare to measure this way: the case that showed it failed at none of 300 other seeds, before or after.
 
 **The judge** is the one loosened test. After a gap, lost frames may have held the scope's birth and leased pins, so no steerer may be born again. Seed 410 is of this kind. Seed 555 no longer failed when I began.
-CI plays seeds 1 to 700 again. Of the 300 that came back, 488 is listed as open: it refuses reads, as it did before these mends.
+CI plays seeds 1 to 700 again. Of the 300 that came back, 488 refused reads, as it did before these mends. A steered scope now goes on into an era that an operator begins, which mends it.
 
 ## The forecasts of commit waits
 

@@ -37,7 +37,6 @@ class Leeway {
   void on_strike(size_t number, const Strike& strike);
   void on_settings(const Settings& settings);  // of the newest frame
   void on_roster(const Roster& roster);        // that any server gives its hosts
-  void on_word();                              // an operator vouches for the next era
   void on_new_era();                           // which owes the old one no width
   // At 0, and then every few milliseconds. `waiting`: `status` names a command, or counts down.
   void advance(RunTime now, bool waiting);
@@ -159,8 +158,6 @@ class Leeway {
   RunTime now_{}, faultless_since_{};
   RunTime changed_{};  // when a fault last began or ended
   RunTime waited_at_ = -kEndOfTime;
-  bool has_word_ = false;       // for the next era
-  bool began_on_word_ = false;  // this one
   // No fault so far can have lengthened a scope's tether.
   bool tethers_short_ = true;
   bool had_gap_ = false;  // in this era, the cluster may have lost frames

@@ -273,18 +273,6 @@ TEST_F(Leeways, ASiteThatMissesAnEraIsBoundUntilItHearsOfIt) {
   EXPECT_EQ(extra_ms(kHostOfA, Scope::site, Ground::in_reach), 0) << "it was steered throughout";
 }
 
-TEST_F(Leeways, OnlyTheEraThatAWordBeginsCostsASteeredSiteItsWait) {
-  leeway.on_word();
-  leeway.on_new_era();
-  run(14s);
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::site), kUnbound);
-  run(1100ms);
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::site), 0);
-  leeway.on_new_era();
-  run(3100ms);
-  EXPECT_EQ(extra_ms(kHostOfA, Scope::site), 0);
-}
-
 TEST_F(Leeways, AFaultOfAFarLinkDoesNotBeginASitesWaitAgain) {
   suffer(reboot_for_a_while, {0, 1, 2, 9, 10, 11}, 1s);
   run(10s);

@@ -256,8 +256,7 @@ using Seeds = testing::TestWithParam<uint64_t>;
 
 // By seed, the start of the one failure that an open bug causes.
 const std::map<uint64_t, std::string_view> kOpenSeeds{
-    {18, "reads refused with no fault in force"},   // scope-waits-for-its-floor-in-a-new-era
-    {488, "reads refused with no fault in force"},  // a site refuses after an operator's new era
+    {18, "reads refused with no fault in force"},  // scope-waits-for-its-floor-in-a-new-era
 };
 
 TEST_P(Seeds, FailOnlyByOpenBugs) {
