@@ -215,7 +215,7 @@ A resume that had no cause passes this check, and is left to the leeway. This is
 The audits above were of stretches of the history, and mostly by reading. From 0.6.0 (a6e6e6e2) to 46b849f7, 292 files were changed or deleted among the cases, the fault scenarios, the judge, the leeway, the swarm's draws, the audit, the recorded load and `docs/guarantees.md`.
 A model that had written none of them read the whole difference of each, and of the 16 tests that had moved. [A table](checking-the-changed-tests-for-0.7.0.tsv) gives each of the 292 its verdict and group.
 
-**Verdict.** Four tests had lost their check of order, and only one of those had been noticed. A fifth had never had one across its outage. All five have it now. 29 files are still weaker, and [the last table](#what-is-still-weaker) says how.
+**Verdict.** Four tests had lost their check of order, and only one of those had been noticed. A fifth had never had one across its outage. All five have it now. 29 files were weaker for other reasons, and [the last table](#what-is-still-weaker) says what is left.
 
 | verdict | group | files | what changed |
 | --- | --- | --- | --- |
@@ -272,6 +272,19 @@ The product does that on purpose, so the manual now says so, and the leeway allo
 
 Two mends had no unit test. `Leases.AChallengedHostKeepsItsVoteThroughAResume` and `VotingOnLeases.AHostWithNoLeaseDissentsByItsBaseSpan` now fail without them, and three planted bugs keep it so.
 
+### Changes after 46b849f7
+
+The same model read what others then changed in existing tests, up to a70b3501. It read the changes, and played only `serverless-hosts-refused-just-past-3-s`. Its own changes, above, have had no second reader.
+
+| change | verdict |
+| --- | --- |
+| The check of growth excuses one jump for each lapsed lease (ca21097b). | Stricter. Its bound from before the first fault now starts from the base span, which is what a host falls back on. |
+| A scope may resume wide if most servers restart between an era's start and the scope's birth (7649cbc4). | A new excuse, and accepted. 0.6.0's leeway allowed the offset for the same faults. |
+| `serverless-hosts-refused-just-past-3-s` must pass again, layout 204 is held to a tenth, and CI plays 700 seeds. | Restored. So 28 of the 292 files are still weaker. |
+| `cuts.py` | Stricter: flapping cuts, old and empty disks, and a host that goes unheard. |
+| `check.py`, `load.py` | Rewritten for resumes, and weaker in the two ways below. |
+| `Closing.*`, the planted bugs' edits, and one deleted test of guests | They follow the code. |
+
 ### What is still weaker
 
 | how | tests and promises | the strict form on 46b849f7 |
@@ -279,9 +292,11 @@ Two mends had no unit test. `Leases.AChallengedHostKeepsItsVoteThroughAResume` a
 | **A scope may refuse reads for 15 s with no power cut:** if it is a region that is moved or made again, or if its dead voters are replaced. | the leeway, `dead-voters-replaced`, `region-moves-in-a-cut`, `region-returns-in-a-lower-era`, `host-loses-its-cut-off-scope`, `region-that-comes-back-starts-wide` | The first three scenarios end in refusals. In the fourth, two regions that swap names refuse for 16 s, where in 0.6.0 one refused for 4. The fifth was open for being 45 ms wide, and passes by refusing for 10 s. |
 | A scope that is still steered refuses reads when an operator begins an era of the cluster. | the leeway | It refuses for 7 s, in 2 of 1,700 seeds. |
 | An era after a restore begins up to 30 s later, since the date must pass the hosts' files. | seven scenarios, three cases, a kit and the swarm's restores | Four scenarios end before their era. Three pass, but in two of those an operator then steps in, and the third no longer sets its scene. |
-| A span may jump when its host falls back on its base span. | the judge's check of growth, `cuts.py`, promise 2 | It is the design. The simulator now excuses only one jump for each lease that has lapsed, up to the page's base span (ca21097b). `cuts.py` still bounds none. |
+| A span may jump when its host falls back on its base span. | the judge's check of growth, `cuts.py`, `check.py`, promise 2 | It is the design. The simulator now excuses only one jump for each lease that has lapsed, up to the page's base span (ca21097b). `cuts.py` and `check.py` bound none. |
 | A seed was changed. | `longer-route-widens-a-site` | At 0.6.0's seed, 631000509, one read of cluster time has 4.95 ms against 4.8. |
-| A passing case is open. | `serverless-hosts-refused-just-past-3-s` | A first span has 4.08 ms against 2.08. |
+| Two of CI's seeds are listed as open. | the swarm's 18 and 488 | A scope refuses reads for over 15 s of a new era. |
+| One forecast of commit waits is judged over 12 s, not 5. | layout 201 | Not played. |
+| On real processes, any kill or change may excuse a scope's countdown of 15 s, even if its quorum ran on. | `check.py` | Not played. |
 | A scene is gentler. | `liar-in-a-pair-keeps-its-site-wide`, `rewound_primary_changes_snapshot` | The first passes, but shows its defect only at some seeds. The second sets no scene. |
 | The judge counts a quorum with the product's code. | `Reach` | Other scenarios state limits without it. |
-| Promises are narrower. | `docs/guarantees.md` | Three have become assumptions, and the one on a scope's disks is wider. A scope needs a quorum of its own, and its time may step at a resume. Its wait passes 15 s after an hour away. A cut-off region outlives a site only with three sites of three servers, where the third could be one server. |
+| Promises are narrower. | `docs/guarantees.md` | Three have become assumptions, and those on a scope's disks and on a sound host's dissent are wider. A scope needs a quorum of its own, and its time may step at a resume. Its wait passes 15 s after an hour away. A cut-off region outlives a site only with three sites of three servers, where the third could be one server. |
