@@ -260,21 +260,19 @@ Each changed scenario passed at three seeds, and each changed case three times.
 | `first-choice-by-a-false-floor` | It had seed 3. | seed 1 |
 | `wan_commands_go_by_cut_off_server`, `move_during_upgrade_makes_strays` | They played at level 4. | They play at the default again. Their trigger can't return: an upgraded server is refused the steering, and the rule that they guarded went with 0.4.0. |
 | "an era's number fell" | deleted | It is back as it was. |
-| the leeway at a new era | 15 s for every scope | 3 s for a scope that has been steered throughout, if the era begins unattended |
+| the leeway at a new era | 15 s for every scope | 3 s for a scope that has been steered throughout |
 | the leeway's 15 s | They began again with a fault of any link. | Only a link of the scope's own sites does that. |
 | the sieve | It hid leased spans from the check of a resume. | It also keeps the leased span with the highest lower edge. |
 
-The first form of the leeway gave a steered scope 3 s at any new era, as the manual then promised. With it and the check of numbers, the swarm played seeds 1 to 700 and 65000001 to 65001000. No era's number fell.
+The leeway now holds a steered scope to what the manual promises. With that and the check of numbers, the swarm played seeds 1 to 700 and 65000001 to 65001000. No era's number fell.
 One seed more failed than before, 65000974, and seed 488 failed sooner. In both, an era began on `recover --no-host-survived`, and a site that nothing had touched refused for 7 s.
-
-A later commit lets such a scope go on, so the leeway gives it 3 s after any new era again.
-The product does that on purpose, so the manual now says so, and the leeway allows it. That leaves no seed that only the stricter judge fails.
+For a while the leeway and the manual allowed that. 13b64d35 then let such a scope go on, and the strict form is back.
 
 Two mends had no unit test. `Leases.AChallengedHostKeepsItsVoteThroughAResume` and `VotingOnLeases.AHostWithNoLeaseDissentsByItsBaseSpan` now fail without them, and three planted bugs keep it so.
 
 ### Changes after 46b849f7
 
-The same model read what others then changed in existing tests, up to a70b3501. It read the changes, and played only `serverless-hosts-refused-just-past-3-s`. Its own changes, above, have had no second reader.
+The same model read what others then changed in existing tests, up to 13b64d35. It read the changes, and played only `serverless-hosts-refused-just-past-3-s`. Its own changes, above, have had no second reader.
 
 | change | verdict |
 | --- | --- |
@@ -290,11 +288,10 @@ The same model read what others then changed in existing tests, up to a70b3501. 
 | how | tests and promises | the strict form on 46b849f7 |
 | --- | --- | --- |
 | **A scope may refuse reads for 15 s with no power cut:** if it is a region that is moved or made again, or if its dead voters are replaced. | the leeway, `dead-voters-replaced`, `region-moves-in-a-cut`, `region-returns-in-a-lower-era`, `host-loses-its-cut-off-scope`, `region-that-comes-back-starts-wide` | The first three scenarios end in refusals. In the fourth, two regions that swap names refuse for 16 s, where in 0.6.0 one refused for 4. The fifth was open for being 45 ms wide, and passes by refusing for 10 s. |
-| A scope that is still steered refuses reads when an operator begins an era of the cluster. | the leeway | It refuses for 7 s, in 2 of 1,700 seeds. |
 | An era after a restore begins up to 30 s later, since the date must pass the hosts' files. | seven scenarios, three cases, a kit and the swarm's restores | Four scenarios end before their era. Three pass, but in two of those an operator then steps in, and the third no longer sets its scene. |
 | A span may jump when its host falls back on its base span. | the judge's check of growth, `cuts.py`, `check.py`, promise 2 | It is the design. The simulator now excuses only one jump for each lease that has lapsed, up to the page's base span (ca21097b). `cuts.py` and `check.py` bound none. |
 | A seed was changed. | `longer-route-widens-a-site` | At 0.6.0's seed, 631000509, one read of cluster time has 4.95 ms against 4.8. |
-| Two of CI's seeds are listed as open. | the swarm's 18 and 488 | A scope refuses reads for over 15 s of a new era. |
+| One of CI's seeds is listed as open. | the swarm's 18 | A scope refuses reads for over 15 s of a new era. |
 | One forecast of commit waits is judged over 12 s, not 5. | layout 201 | Not played. |
 | On real processes, any kill or change may excuse a scope's countdown of 15 s, even if its quorum ran on. | `check.py` | Not played. |
 | A scene is gentler. | `liar-in-a-pair-keeps-its-site-wide`, `rewound_primary_changes_snapshot` | The first passes, but shows its defect only at some seeds. The second sets no scene. |
