@@ -11,14 +11,14 @@ Counts are for the four long cuts, unless they say otherwise.
 
 | promise | how it was checked | count | verdict |
 | --- | --- | --- | --- |
-| 1. Order, in every scope | each read against all that had ended | 66 million reads, and 166 million under random faults | held |
+| 1. Order, in every scope | each read against all that had ended | 66 million reads, and 176 million under random faults | held |
 | The same for programs of 0.6.0 | a second recorder, built against it; a ledger that alternates both libraries; an agent of 0.6.0 | 36 million reads; 9.3 million compared across the two | held |
 | One time within the rate limits, except at a resume | every span, on each side of the resume | the same reads | held |
 | 2. Under 5 ms, also when a steerer is killed | every sampled read in the scopes inside the cut, and in all scopes outside it | 4.6 million | held in three cuts. On starved cores, 5.4 ms for a second |
 | 2. Growth within the drift bound | each read against the host's last | all | held, but for [falling back on the base span](#what-the-manual-overstated) |
 | 3. Refusal only past 250 ms | cluster time in the cut, and the old agent's scopes | refused after 712 to 720 s | held. Cluster time was under 5 ms within 3 s of the heal |
-| 4. One epoch takes effect | the servers' events, under random faults and in short cuts | 568 elections, and over 390 takeovers in scopes | held |
-| 5. Saved changes survive | `status` against what was acknowledged, under random faults | 98 changes of members | held |
+| 4. One epoch takes effect | the servers' events, under random faults and in short cuts | 635 elections, and over 390 takeovers in scopes | held |
+| 5. Saved changes survive | `status` against what was acknowledged, under random faults | 103 changes of members | held |
 | A scope keeps its timescale and era through a cut and a resume | the ledger, and `status` | 4 cuts | held |
 | Ids, commit waits and the queue | each against all that had been acknowledged | 349,000 waits and 251,000 releases, and as many by 0.6.0 | held |
 | Watermarks | the same | 351,000 | held |
@@ -51,6 +51,8 @@ Site a loses power 15 s after the heal, and one of its hosts runs on unheard, wi
 
 I ran up to nine clusters on six cores at first. A remote read on loopback then took up to 100 ms at p99, and the test's own wire was often 20 ms late. The last two rows are new seeds, with the same load and limits.
 
+A cut of 100 s on c4564b0f, which has later mends, failed no check either.
+
 The site's time stepped by about 12 ms at the resume, in each of the first three runs. So order across a resume was really tested.
 
 ## Random faults
@@ -60,7 +62,7 @@ The site's time stepped by about 12 ms at the resume, in each of the first three
 | `load.py`, before it knew of resumes | before | 810000 | 17 | 146 | not noted | 32 million | most, for the wait. None for order |
 | `PATHS=1` | before | 820000 | 25 | 239 | 30 | 47 million | 4 |
 | `MORE=1 CLOCKS=1` | before | 830000 | 17 | 161 | 30 | 35 million | 2 |
-| `PATHS=1` | after | 850000 | 21 | 229 | 33 | 52 million | 1 |
+| `PATHS=1` | after | 850000 | 25 | 271 | 40 | 62 million | 1 |
 | `cuts.py` | before | 7200 | 9 | 41 cuts | 3 | 25 million | 0 |
 | `cuts.py`, `POWER_CUTS=1` | before | 7300 | 10 | 34 cuts | 34 | 25 million | 1 |
 | the same | after | 7400 | 4 | 12 cuts | 12 | 10 million | 2 |
