@@ -66,3 +66,50 @@ I read how hosts find a site and whom they trust, and found nothing. I played no
 - I expected the carry to break, since it is only argued. It held, and both wrong orders came from the second count of hosts, which lacked rules that the first had learnt one bug at a time.
 - Seven of the first eleven wrong runs looked like faults of the servers. They were the jumped hosts' own reads, inside a span that rightly held both sides. The judge reports only its first failure, so sort those by whose span it is.
 - I looked for harm from a wall step at the step. It came an era later.
+
+## A second attack, on the mends
+
+Another model that had written none of the code read every commit to the product and the lab from 46b849f7 to 13b64d35, and played its suspicions in the simulator. All three finds are in 46b849f7 too.
+
+| | result | how it was found |
+| --- | --- | --- |
+| 8. A host whose lease has lapsed can't dissent | sound hosts read 14 to 18 ms out of order, at three of four seeds | by reading |
+| 9. A fresh birth after a carry tells of no step | a scope's time steps by 100 s within one era, and sound hosts report a jump | by reading, and then in 2 of 164 random runs |
+| 10. A steerer that has closed a scope's time goes on by lapsed spans of it | sound hosts read 40 s out of order | in 1 of 563 random runs, after the mend of 9 |
+
+**8.** The count of leases put a lapsed lease in the place of the host's base span, and let it vote for any time. A first mend asked whether the lease was live as the request came. That was wrong in 2 of 62 runs, where it lapsed before the count. 4d2c3393 heeds any dissent among the base spans.
+
+**9.** A scope that goes on into a new era makes leased pins under that era's number before its birth. If its leases lapse just then, it is born afresh. Only a resume and a blind frame raised the time since which it was unbroken. 2719462a raises it at such a birth.
+
+**10.** The same state, under a new steerer with no frame of its own. It closes the old time, and an anchor's reply shows it the birth before its own copy of the permit has the pins. Its tokens still say that the voters remember, so lapsed spans serve it.
+The mend of 9 made a steerer that has closed go on blind only if it had made a frame. With that condition taken out, on a trial copy, the run passes.
+
+### What held
+
+| part | what was tried | result |
+| --- | --- | --- |
+| the carry | 563 runs after the mend of 9, whose leases lapse before the birth, and 77 with the mend of 10, in which a steerer also changes at the birth | only find 10 |
+| a carry into an era that a word begins (13b64d35) | 147 runs with a strayed site whose hosts have rebooted, and power cuts, gaps and pauses around the word | no wrong span |
+| a dissenter whose lease lapses | 538 runs after 4d2c3393 | A server was wrong in 31. In 28 the jump was 5 ms or less, and the sound host's span had aged for seconds. In one the server didn't hear that host, and in two it rebooted again after the challenge. Only the run in which it wasn't heard was traced |
+| `--down-for --since-majority` | 330 runs with a site that steers on alone, words for scopes, old disks and an unheard host | no wrong span |
+| strays and pacing | 183 runs in which most of a site's servers are removed and run on with some hosts, under cuts, storms and caps | no wrong span |
+| hosts late in a cut | 368 runs of the first attack's kind, at a70b3501 | One stepped a frozen host's wall clock back. In one a host leapt to its frozen servers' width, as at 46b849f7 |
+| a named time that a running site then passes | ten runs | In order. Running servers carry the date, and a cut-off one must be named as down |
+| a steerer that is carried after minutes with no frame | two runs | The site narrows again |
+
+No bug was planted to see what these runs can catch. Nothing here ran on real processes or beside 0.6.0. `convert` and tokens were read, and checked only through the simulator's check of rates.
+
+These held by reading alone:
+
+- `backdated` rounds toward the longer wait, and a birth takes the second least lead of a site.
+- A reply's `near_wider` bounds lost frames only in a resume, when every lease has lapsed.
+- A host may keep a live lease into a new era, since no old name is born before the wait.
+- A steerer's wait for voters that remember only delays a frame.
+
+**A cost that is left.** A scope that is carried far from the new time is not near again for as long as the slew takes. If it lags, its floor would have cost nothing, but a power cut 30 days after its birth now costs 22 minutes. That is computed, not played.
+
+### Wrong guesses
+
+- The first attack's runs seldom met the carry. A bare majority that has rebooted elects nobody without `recover`, so in six that I traced the era began 9 to 71 s after the heal, or never. The faults were aimed at the heal. Check in a trace that a random run sets its scene.
+- I took 236 clean runs to show that 9 was mended. Find 10 came in the next 327.
+- I looked hardest at the time of nearness that a word carries, and found nothing there. Finds 9 and 10 both lie in the few seconds between a carry and its birth, which the model doesn't have.

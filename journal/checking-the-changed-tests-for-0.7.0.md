@@ -272,7 +272,7 @@ Two mends had no unit test. `Leases.AChallengedHostKeepsItsVoteThroughAResume` a
 
 ### Changes after 46b849f7
 
-The same model read what others then changed in existing tests, up to 13b64d35. It read the changes, and played only `serverless-hosts-refused-just-past-3-s`. Its own changes, above, have had no second reader.
+The same model read what others then changed in existing tests, up to 13b64d35. It read the changes, and played only `serverless-hosts-refused-just-past-3-s`. [Another](#a-second-reading) read its own changes.
 
 | change | verdict |
 | --- | --- |
@@ -280,8 +280,28 @@ The same model read what others then changed in existing tests, up to 13b64d35. 
 | A scope may resume wide if most servers restart between an era's start and the scope's birth (7649cbc4). | A new excuse, and accepted. 0.6.0's leeway allowed the offset for the same faults. |
 | `serverless-hosts-refused-just-past-3-s` must pass again, layout 204 is held to a tenth, and CI plays 700 seeds. | Restored. So 28 of the 292 files are still weaker. |
 | `cuts.py` | Stricter: flapping cuts, old and empty disks, and a host that goes unheard. |
-| `check.py`, `load.py` | Rewritten for resumes, and weaker in the two ways below. |
+| `check.py`, `load.py` | Rewritten for resumes, and weaker in the ways below. |
 | `Closing.*`, the planted bugs' edits, and one deleted test of guests | They follow the code. |
+
+### A second reading
+
+A model that had written none of them read every change to an existing test, judge or promise from 46b849f7 to 13b64d35. It compared each with 46b849f7, by reading alone. It played no planted bug, and no real processes.
+
+| change | verdict |
+| --- | --- |
+| The deadlines, limits and heals that are [restored](#restored-1) above | Stricter. Both cuts that now heal do so at their run's old end, so the old run is a part of the new. `site_far_from_cluster_time` now takes 165 s, not 16. |
+| Two cases that no longer begin at level 4 | They are 0.6.0's again. |
+| The sieve, the check of eras' numbers, and the leeway at a new era and at a far link's fault | Stricter. a80b6327 undid a part of that, and 13b64d35 brought it back. |
+| The check of growth (ca21097b) | Stricter, but for the bound of a scope that is leased in calm. That was wrong, since no host falls back on its leased span. If the page has no base span, the bound is only the refusal limit. |
+| The leeway after a gap (7649cbc4) | Looser, and accepted: by rule 5, no scope is born after a gap. Seed 488 was listed as open with it, and 13b64d35 mends that. |
+| `Closing.*` | The test of the setback went with the setback. Its successor bounds the wait from both sides. |
+| `Slot.AnAgentThatIsLateForALapseWidensNoRead` | It no longer asserts that a handover took place, keeps its bound on width, and gains a case. |
+| The test of the guests' mark | It went with the mark. |
+| `LeasedDissent` | New. It lets growth and a sound host's window pass, since a challenge causes both. So it checks order and rates only. |
+| `cuts.py` | Stricter. Its check of rates now parts the reads 10 s after a power cut, which the unheard host needs. |
+| `check.py`, `load.py` | Looser, since a scope may now resume. Order is checked as before, and c4564b0f bounds both a fallback and the causes of a countdown. But the product's own countdown excuses any failure of the rate limits, from 3 s before it. The wider limit after one scope's resume applies to all sites and regions, and `load.py` waits only for cluster time to narrow. |
+| `docs/guarantees.md` | Narrower in four sentences: a host may leap to its base span; a leased span doesn't make `recover` refuse; a sound host's dissent is lost if its challengers reboot; and a scope may wait after a change of regions or voters. Each says what 46b849f7 already did. |
+| `promises.md` | It follows the manual. C81 is narrower, and two promises about old releases are gone. |
 
 ### What is still weaker
 
@@ -289,11 +309,11 @@ The same model read what others then changed in existing tests, up to 13b64d35. 
 | --- | --- | --- |
 | **A scope may refuse reads for 15 s with no power cut:** if it is a region that is moved or made again, or if its dead voters are replaced. | the leeway, `dead-voters-replaced`, `region-moves-in-a-cut`, `region-returns-in-a-lower-era`, `host-loses-its-cut-off-scope`, `region-that-comes-back-starts-wide` | The first three scenarios end in refusals. In the fourth, two regions that swap names refuse for 16 s, where in 0.6.0 one refused for 4. The fifth was open for being 45 ms wide, and passes by refusing for 10 s. |
 | An era after a restore begins up to 30 s later, since the date must pass the hosts' files. | seven scenarios, three cases, a kit and the swarm's restores | Four scenarios end before their era. Three pass, but in two of those an operator then steps in, and the third no longer sets its scene. |
-| A span may jump when its host falls back on its base span. | the judge's check of growth, `cuts.py`, `check.py`, promise 2 | It is the design. The simulator now excuses only one jump for each lease that has lapsed, up to the page's base span (ca21097b). `cuts.py` and `check.py` bound none. |
+| A span may jump when its host falls back on its base span. | the judge's check of growth, `cuts.py`, `check.py`, promise 2 | It is the design. The simulator now excuses only one jump for each lease that has lapsed, up to the page's base span (ca21097b). `check.py` bounds it by a healthy span's drift since the faults began (c4564b0f), and `cuts.py` bounds none. |
 | A seed was changed. | `longer-route-widens-a-site` | At 0.6.0's seed, 631000509, one read of cluster time has 4.95 ms against 4.8. |
 | One of CI's seeds is listed as open. | the swarm's 18 | A scope refuses reads for over 15 s of a new era. |
 | One forecast of commit waits is judged over 12 s, not 5. | layout 201 | Not played. |
-| On real processes, any kill or change may excuse a scope's countdown of 15 s, even if its quorum ran on. | `check.py` | Not played. |
+| On real processes, a scope's countdown excuses any failure of the rate limits in it, and a wider span in every site and region afterwards. A change of the roster excuses any countdown. | `check.py`, `load.py` | Not played. |
 | A scene is gentler. | `liar-in-a-pair-keeps-its-site-wide`, `rewound_primary_changes_snapshot` | The first passes, but shows its defect only at some seeds. The second sets no scene. |
 | The judge counts a quorum with the product's code. | `Reach` | Other scenarios state limits without it. |
 | Promises are narrower. | `docs/guarantees.md` | Three have become assumptions, and those on a scope's disks and on a sound host's dissent are wider. A scope needs a quorum of its own, and its time may step at a resume. Its wait passes 15 s after an hour away. A cut-off region outlives a site only with three sites of three servers, where the third could be one server. |
