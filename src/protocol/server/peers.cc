@@ -178,14 +178,16 @@ void Peers::report_detours(const std::vector<ServerId>& anchors,
     if (anchor == report.anchor) continue;
     const Peer* peer = find(anchor);
     const bool heard = peer != nullptr && now - peer->heard < kLately / 2;
-    loosest = std::max(loosest, heard ? slack_of(*peer, now, rates) : kLargestDuration);
+    // A chain uses each link one way. So between sites, a lopsided link may help though its round
+    // trip is no better.
+    const int reach = heard && peer->site != report.site ? 2 : 1;
+    loosest = std::max(loosest, heard ? reach * slack_of(*peer, now, rates) : kLargestDuration);
   }
   std::multimap<Duration, const Peer*> nearest;
   for (const Peer& peer : peers_) {
     if (peer.replaced || topology.site_of(peer.server) != peer.site || !outside(peer.site))
       continue;
-    // A chain uses each link one way, so a lopsided link helps though its round trip is no better.
-    if (const Duration slack = slack_of(peer, now, rates); slack / 2 < loosest)
+    if (const Duration slack = slack_of(peer, now, rates); slack < loosest)
       nearest.emplace(slack, &peer);
   }
   for (const auto& [slack, peer] : nearest) {
