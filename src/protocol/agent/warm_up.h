@@ -20,13 +20,21 @@ class WarmUp {
     Duration drift{};  // over one period
   };
 
-  void begin(LocalTime now) { since_ = now; }
+  void begin(LocalTime now) {
+    since_ = now;
+    given_ = {};
+  }
   // Ends the hold if the span is as good as it will get, or has waited too long.
   void review(const Look& span, const Finder& finder, Schedule& schedule, LocalTime now);
 
   bool holds() const { return since_.has_value(); }
   // A narrower scope's first span may come from other replies than the cluster's, and late ones.
   bool may_hold_scopes(LocalTime now) const { return now < scopes_warm_at_; }
+  // A span that programs may have read is never taken back.
+  void give(const auto& published) {
+    for (const Scope scope : kScopes) given_[scope] |= published[scope].estimate.has_value();
+  }
+  bool has_given(Scope scope) const { return given_[scope]; }
   // Whether a later round has taken as long as the first.
   bool path_is_regular(const Pool& pool, const Schedule& schedule, Duration drift) const {
     return schedule.began() >= since_ && pool.path().usual_lateness() < drift;
@@ -35,6 +43,7 @@ class WarmUp {
  private:
   std::optional<LocalTime> since_;
   LocalTime scopes_warm_at_ = LocalTime::min();
+  PerScope<bool> given_{};
 };
 
 }  // namespace sc
