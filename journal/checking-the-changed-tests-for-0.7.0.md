@@ -289,7 +289,7 @@ A model that had written none of them read every change to an existing test, jud
 
 | change | verdict |
 | --- | --- |
-| The deadlines, limits and heals that are [restored](#restored-1) above | Stricter. Both cuts that now heal do so at their run's old end, so the old run is a part of the new. `site_far_from_cluster_time` now takes 165 s, not 16. |
+| The deadlines, limits and heals that are restored above | Stricter. Both cuts that now heal do so at their run's old end, so the old run is a part of the new. `site_far_from_cluster_time` now takes 165 s, not 16. |
 | Two cases that no longer begin at level 4 | They are 0.6.0's again. |
 | The sieve, the check of eras' numbers, and the leeway at a new era and at a far link's fault | Stricter. a80b6327 undid a part of that, and 13b64d35 brought it back. |
 | The check of growth (ca21097b) | Stricter, but for the bound of a scope that is leased in calm. That was wrong, since no host falls back on its leased span. If the page has no base span, the bound is only the refusal limit. |
