@@ -656,6 +656,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A birth hid a step of 100 s](scopes/birth-after-a-carry-hides-a-step.md)
 - [A birth's tie is in the wrong era](scopes/birth-tie-in-the-wrong-era.md)
 - [A claim on the cluster's scope would spoil a voter's disk](scopes/claim-on-the-clusters-scope.md)
+- [A closed time came back after a fresh birth](scopes/closed-time-returns.md)
 - [A congested link to other sites cost a site its own scope](scopes/congested-wan-costs-a-site-its-scope.md)
 - [A true `--down-for` revives a scope's ended era](scopes/credit-revives-an-ended-era.md)
 - [One anchor's lost route cost a site of two its own scope](scopes/cut-off-anchor-costs-a-site-its-scope.md)
