@@ -12,3 +12,10 @@ Adding the queue to the result would not do: early upper edges and late lower on
 only reads from servers that hosts would refuse too.
 
 `Remote.AWaitInTheQueuesDoesNotMakeSpansPastTheLimitReadable` and the case `remote_read_of_ended_era` show it.
+
+## The mend was not enough
+
+A model found this again in 0.7.0, once the simulator played remote reads. In a site of four servers or more, two early upper edges and two late lower ones made a narrow result of the widened answers, 40 s below earlier reads.
+The read had gone on asking for 600 ms, while it looked for a site with frames. It showed at refusal limits of 4 and 20 ms, and by arithmetic the default needs answers a second apart. No fixed widening can do.
+
+**Rule.** A remote read is within the limit only if as many answers as it needs were. The test is `remote-read-narrows-an-ended-era`.

@@ -7,3 +7,5 @@ Found by a model that read the round's last changes. Sound hosts' reads were 40 
 **A half mend.** [The mend before it](birth-after-a-carry-hides-a-step.md) applied that only to a steerer with frames of its own. That case was found by reading, and had no run to show how wide it was.
 
 **Test.** `closed-time-returns`.
+
+A later reader found two more ways by reading, and could show neither in 177 runs. Both are closed, with no test of their own. A resume after a close was not blind. And a blind frame with no span to bound the lost ones could go on from its anchors' last pins, which only the end of the term prevented.

@@ -307,6 +307,21 @@ Span Ballot::read(const Agreed& result) const {
   return delayed({earliest, latest}, trust_.rates()).padded(kReadMargin);
 }
 
+// Early upper edges and late lower ones may make a narrow result of answers that are all past the
+// limit. Only enough answers within it show that their era has not ended.
+Span Ballot::with_unreadable(const Span& result, SiteId site, size_t needed) const {
+  const Scope scope = reading_.value();
+  size_t readable = 0;
+  Span all = result;
+  for (const Vote& vote : votes(site)) {
+    const auto& time = vote.news[scope].time;
+    if (!time) continue;
+    readable += time->span.half_width() <= trust_.era(scope).refuse ? 1 : 0;
+    all = hull(all, time->span);
+  }
+  return readable >= needed ? result : all;
+}
+
 ScopeNews Ballot::count(SiteId site, Scope scope, size_t needed) const {
   const Rates& rates = trust_.rates();
   ScopeNews second;
@@ -332,6 +347,7 @@ ScopeNews Ballot::count(SiteId site, Scope scope, size_t needed) const {
   };
   second.time = second_best(&ScopeNews::time);
   if (!second.time) return {};
+  if (reading_) second.time->span = with_unreadable(second.time->span, site, needed);
   if (second.lease) second.lease->base = second_best(&ScopeNews::base);
   for (const Vote& vote : votes(site)) {
     const ScopeNews& news = vote.news[scope];

@@ -197,6 +197,7 @@ class Ballot {
   void discard_votes();
   void end_lapsed_votes();
   ScopeNews count(SiteId site, Scope scope, size_t needed) const;
+  Span with_unreadable(const Span& result, SiteId site, size_t needed) const;
   std::optional<Trail> trail(SiteId site, Scope scope, size_t needed, LocalTime ticks) const;
   void cast(const Voter& voter, const HostReply& reply, LocalTime received, Receipt& receipt);
 
