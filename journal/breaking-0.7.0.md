@@ -113,3 +113,25 @@ These held by reading alone:
 - The first attack's runs seldom met the carry. A bare majority that has rebooted elects nobody without `recover`, so in six that I traced the era began 9 to 71 s after the heal, or never. The faults were aimed at the heal. Check in a trace that a random run sets its scene.
 - I took 236 clean runs to show that 9 was mended. Find 10 came in the next 327.
 - I looked hardest at the time of nearness that a word carries, and found nothing there. Finds 9 and 10 both lie in the few seconds between a carry and its birth, which the model doesn't have.
+
+## A third attack, on remote reads
+
+Before the mend of [the remote read of an ended era](bugs/eras/remote-read-of-ended-era.md), 177 random runs carried scopes into new eras, with regions, changes of voters, gaps, second eras and replays. None showed a wrong span of a site or region.
+Five hit the remote read's bug. Fifteen still refused at their end, and all of those passed when run 85 s longer.
+
+A model that wrote none of the mend (ededfede) then attacked it on fresh seeds, at a refusal limit of 4 ms. It found no wrong answer.
+
+| aim | runs | result |
+| --- | --- | --- |
+| remote reads in a cut-off site of 1 to 7 servers, with liars, pauses, lags, regions and new eras | 216 | All passed. The code before the mend fails 3 of the first 27 |
+| the same carries as before | 96 | Eight refused at their end, and passed when run 85 s longer. One is the false alarm below |
+| `recover --no-host-survived`, with remote reads | 302 with a carry, and 35 after every machine has rebooted | all passed |
+| `--down-for`, before and after the mend | 28 | the same reports |
+| carries, before and after the mend | 16 | The same verdicts. Hosts' refusals differ by 0.4% at most. Failed remote reads rose from 2,448 to 2,564 |
+
+Of the 27 runs that were compared, seven refuse more remote reads, all in sites of four servers or more. In the one that was traced, the servers' spans were past the limit for the last 30 s.
+
+**A false alarm is left in the simulator.** `World::on_served` moves each server's span 140 ms on for the check of delayed time, even past its lease's expiry, where no read can give it. A region that lagged by 40 s resumed 0.12 s after its lease had ended,
+and the check held the old span against a host's read of the new time. Order held, and so did the check of undelayed time. Leaving out a leased span once the move takes it past its expiry should mend that, but was not tried.
+
+Two things were only read, and no run showed harm. The credit of `--down-for` may lower a blind frame's `lost_until` to the last horizon again. And a resume whose last frame is of another era, and was not closed, need not be blind.
