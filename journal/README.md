@@ -19,7 +19,7 @@ none](two-sources-or-none.md) and [what broke as it grew](bottlenecks-in-order.m
 | sources of time | [two or none](two-sources-or-none.md), [modelling them](modelling-time-sources.md), [declaring a site](declaring-a-site.md) |
 | election | [one takeover](one-takeover.md), [epochs reserved ahead](epochs-reserved-ahead.md), [seats and incarnations](seats-and-incarnations.md), [servers that move](moving-servers.md), [the field's words](the-fields-words.md) |
 | recovery | [trusting hosts](trusting-hosts.md), [the wait for an era](the-wait-for-an-era.md), [an operator's word](an-operators-word.md), [strays](strays.md), [where a word counts](a-word-counts-where-it-was-given.md), [a step or a freeze](a-step-or-a-freeze.md), [witnesses of a freeze](witnesses-of-a-freeze.md), [naming an outage](naming-an-outage.md), [who can say that nobody steered](who-can-say-that-nobody-steered.md), [a word after frames resume](a-word-after-frames-resume.md), [what the fixes for 0.6.0 broke](breaking-the-fixes-for-0.6.0.md), [breaking those for 0.7.0](breaking-the-fixes-for-0.7.0.md), [the floor of an era](the-floor-of-an-era.md), [what hosts hold back](what-hosts-hold-back.md), [objections to an era](objections-to-an-era.md), [choosing the length of an outage](choosing-the-length-of-an-outage.md), [what lapses at a pause](what-lapses-at-a-pause.md), [eras keep the date](eras-keep-the-date.md), [a sample of every site](a-sample-of-every-site.md), [hosts bear out a step](hosts-bear-out-a-step.md), [trying to break it](breaking-the-recovery.md) |
-| hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [choosing a site](choosing-a-site.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md), [the aim](the-aim.md), [one ballot](one-ballot.md), [a list of doubtful windows](a-list-of-doubtful-windows.md), [margins for silences](margins-for-silences.md), [dissent among near hosts](dissent-among-near-hosts.md), [trying to break those](breaking-the-hosts-fixes.md), [one schedule](one-schedule.md), [finding a server's capacity](finding-the-capacity.md), [keeping it](keeping-the-capacity.md), [tickets](tickets.md), [the schedule on machines](the-schedule-on-machines.md), [crowds between continents](crowds-between-continents.md), [sparing the seeds](sparing-the-seeds.md), [the health of a site](the-health-of-a-site.md), [crowds after a review](crowds-after-review.md), [the widest host](the-widest-host.md), [the new pacing on machines](pacing-on-machines.md) |
+| hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [choosing a site](choosing-a-site.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md), [the aim](the-aim.md), [one ballot](one-ballot.md), [a list of doubtful windows](a-list-of-doubtful-windows.md), [margins for silences](margins-for-silences.md), [dissent among near hosts](dissent-among-near-hosts.md), [trying to break those](breaking-the-hosts-fixes.md), [one schedule](one-schedule.md), [finding a server's capacity](finding-the-capacity.md), [keeping it](keeping-the-capacity.md), [tickets](tickets.md), [the schedule on machines](the-schedule-on-machines.md), [crowds between continents](crowds-between-continents.md), [sparing the seeds](sparing-the-seeds.md), [the health of a site](the-health-of-a-site.md), [crowds after a review](crowds-after-review.md), [the widest host](the-widest-host.md), [the new pacing on machines](pacing-on-machines.md), [the target's last limits](the-last-limits.md) |
 | clocks | [the witness](witness-clock.md), [packet stamps](packet-stamps.md), [the kernel's line](the-kernels-line.md), [transmit stamps](transmit-stamps.md), [doing without them](no-transmit-stamps.md), [evidence at the reader](evidence-at-the-reader.md), [measuring oscillators](measuring-oscillators.md), [settings are not steps](settings-are-not-steps.md), [readers without the VMClock](readers-without-the-vmclock.md) |
 | reads | [the read path](read-path.md), [delayed time](delayed-time.md), [handing over an edge](handing-over-an-edge.md), [ids](ids.md), [one state for all copies](one-state-for-all-copies.md), [one queue for waits](one-queue-for-waits.md), [the light cone](the-light-cone.md), [floors along the arc](floors-along-the-arc.md), [estimating commit waits](estimating-commit-waits.md) |
 | UTC | [an interval for it](utc.md), [clocks behind chronyd](clocks-behind-chronyd.md), [evidence of UTC](evidence-of-utc.md), [the end of leap seconds](the-end-of-leap-seconds.md) |

@@ -77,7 +77,7 @@ The headline then came after the loss of the site: 3.7 to 3.9, against 2.1 to 2.
 | --- | --- |
 | Go by the home site's last mark | A third fewer requests, and 0.2 wider beside sound servers |
 | No doubling for guests | Up to 0.25 narrower on starved machines, but nothing bounds it. Rejected |
-| **Servers keep a second mark, from their guests' hops less the way there** | Built |
+| Servers keep a second mark, from their guests' hops less the way there | Built, and [later taken out](#the-guests-mark-goes) |
 
 In seven spells each, the p99.9 was 4.98 with that mark and 6.44 without, at a pace of 1.6 s. In a run where the home site had left a short pace, and the other servers were full, it was 4.47 and 4.29. Guests sent about 13% fewer requests in both.
 
@@ -117,3 +117,28 @@ So we judged each phase from the 151 to 159 records that cover it. Order is chec
 
 1. Is the mark worth keeping, or a simpler form of it? The rules take turns within a run.
 2. In turn with 0.6.0, how wide is the code that is to be released, with 5,000 and with 400 hosts a server?
+
+Both took one set of machines, and 39 core-hours. No read was out of order.
+
+## The guests' mark goes
+
+15,000 hosts lost their site, and were guests of six servers that have no hosts of their own. The rule changed every 10 s, and we counted the last 6 s. Each cell is the mean of four spells, for two runs with different orders.
+
+| rule | p99.9 | the median machine's widest host | median host | thousand requests a second |
+| --- | --- | --- | --- | --- |
+| [a second mark, for guests](pacing-on-machines.guests-mark.patch) | 3.76, 3.28 | 2.32, 2.53 | 1.69, 1.90 | 64, 39 |
+| [one mark, which guests move too](pacing-on-machines.one-mark.patch) | 3.75, 3.31 | 2.16, 2.70 | 1.62, 1.92 | 65, 41 |
+| **no mark for guests** | 3.25, 3.90 | 1.88, 2.19 | 1.40, 1.62 | 69, 39 |
+
+So the tail again went one way in one run, and the other way in the other. Over all spells it is 3.52 with the mark and 3.58 without. The median guest was 0.3 narrower without it in both runs, and the simulator's headline is lower too.
+We took the mark out. [The simulator's side](the-last-limits.md#guests) has the cause.
+
+## In turn with 0.6.0
+
+[The manual](../docs/performance/machines.md#one-crowded-site) has the figures, for a build with the pacing of 4e8cf64e. With 5,000 hosts a server, its worst second was 0.80 to 0.92 of 0.6.0's, and both the aim of 2.7 ms and that of 0.7 are missed.
+It is narrower until the site is lost. Afterwards it was narrower in two runs of three.
+
+An earlier build, which differed in how the mark rises and how early guests come, had 7.34, 5.54 and 6.26, in turn with 8.16, 7.13 and 8.29. The machines can't tell the two builds apart, so they measured none of [the last rules](the-last-limits.md) by itself.
+
+With 400 hosts a server, the widths are about level with 0.6.0's, but **more hosts leave their sound site:** up to 30%, 9% and 6% of them, against under 1%. We did not trace that.
+The whole target did not run again, since none of the changes bears on starved machines.

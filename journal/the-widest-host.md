@@ -50,7 +50,7 @@ One rule is left out in each row, on seed 60721, which we had not tuned on. That
 | `guests`, 2.5 | none | 2.12 |
 | | two contacts | 2.32 |
 
-The other rules were not measured singly.
+The other rules were not measured singly. [A later table](the-last-limits.md#the-earlier-rules-one-at-a-time) has most of them, on two more seeds.
 
 ## The whole target
 
