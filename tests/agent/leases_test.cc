@@ -191,6 +191,22 @@ TEST_F(Leases, AChallengedHostKeepsItsVoteThroughAResume) {
   EXPECT_LT(vote.span.half_width(), 5ms);
 }
 
+TEST_F(Leases, AChallengedHostKeepsItsLeasedVote) {
+  start_in_a_cut();
+  set_home_up(false);
+  run(1s);
+  FakeServer& challenger = servers[0];
+  challenger.up = challenger.wants_handback = true;
+  challenger.takeover = kExcess;
+  challenger.challenges[Scope::site] = {.ceiling = {.id = id_of("a"), .era = kEra},
+                                        .whole_site = true};
+  run(2s);
+  ASSERT_FALSE(span(hosts[0], Scope::site)) << "it has given its span up";
+  const HandedTime vote = challenger.handbacks.back().leases[Scope::site].time;
+  EXPECT_EQ(vote.id, id_of("a"));
+  EXPECT_LT(vote.span.half_width(), 5ms);
+}
+
 TEST_F(Leases, ALiveSpanGoesOnIntoANewEraAndItsBaseSpanDoesNot) {
   start_in_a_cut(2 * kEra.refuse);  // no era begins while a base span can be read
   ASSERT_TRUE(held(hosts[0]).lease.value().base);
