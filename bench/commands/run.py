@@ -26,9 +26,9 @@ def summary(times: Iterable[float]) -> str:
 
 def timed(*argv: str) -> float:
     began = time.monotonic()
-    done = subprocess.run(argv, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    done = subprocess.run(argv, capture_output=True, text=True)
     if done.returncode:
-        sys.exit(f"{' '.join(argv)} exited with {done.returncode}:\n{done.stderr}")
+        sys.exit(f"{' '.join(argv)} exited with {done.returncode}:\n{done.stdout}{done.stderr}")
     return time.monotonic() - began
 
 

@@ -1,24 +1,29 @@
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import spanclock.Clock;
 import spanclock.Id;
+import spanclock.RemoteClock;
 import spanclock.Scope;
 import spanclock.Timescale;
 
 /** Times the jar. tests/bindings/run.py starts a cluster for it. */
 public final class JavaBench {
-  static final int CALLS = 100_000;
   static long sink;
 
-  /** The median of several rounds, the first of which warm the compiler up. */
   static void time(String name, LongSupplier call) {
+    time(100_000, name, call);
+  }
+
+  /** The median of several rounds, the first of which warm the compiler up. */
+  static void time(int calls, String name, LongSupplier call) {
     double[] rounds = new double[41];
     for (int round = 0; round < rounds.length; round++) {
       long start = System.nanoTime();
-      for (int i = 0; i < CALLS; i++) sink += call.getAsLong();
-      rounds[round] = (double) (System.nanoTime() - start) / CALLS;
+      for (int i = 0; i < calls; i++) sink += call.getAsLong();
+      rounds[round] = (double) (System.nanoTime() - start) / calls;
     }
     Arrays.sort(rounds);
     System.out.printf("| Java | %s | %.0f |%n", name, rounds[rounds.length / 2]);
@@ -57,6 +62,9 @@ public final class JavaBench {
       time("`Id.parse`", () -> Id.parse(text).timeNs());
       time("`Id.toUuid`", () -> id.toUuid().hashCode());
       time("`Timescale.toString`", () -> timescale.toString().length());
+    }
+    try (RemoteClock remote = RemoteClock.open(Path.of(System.getenv("AGENT_CONFIG")))) {
+      time(200, "a remote `now`", () -> remote.now(Duration.ofSeconds(1)).latestNs());
     }
   }
 }

@@ -4,15 +4,17 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"sort"
 	"time"
 
 	spanclock "spanclock.example/spanclock.git/bindings/go"
 )
 
-// row prints the median of several rounds.
-func row(name string, call func() error) {
-	const calls = 100_000
+func row(name string, call func() error) { rowOf(100_000, name, call) }
+
+// rowOf prints the median of several rounds.
+func rowOf(calls int, name string, call func() error) {
 	rounds := make([]int, 21)
 	for round := range rounds {
 		start := time.Now()
@@ -21,7 +23,7 @@ func row(name string, call func() error) {
 				panic(err)
 			}
 		}
-		rounds[round] = int(time.Since(start) / calls)
+		rounds[round] = int(time.Since(start)) / calls
 	}
 	sort.Ints(rounds)
 	fmt.Printf("| Go | %s | %d |\n", name, rounds[len(rounds)/2])
@@ -65,4 +67,9 @@ func main() {
 	row("`ID.UnmarshalText`", func() error { return id.UnmarshalText(text) })
 	row("`ID.UUID`", func() error { _, err := id.UUID(); return err })
 	row("`Timescale.String`", func() error { _ = reading.Timescale.String(); return nil })
+	remote, err := spanclock.OpenRemote(os.Getenv("AGENT_CONFIG"))
+	if err != nil {
+		panic(err)
+	}
+	rowOf(200, "a remote `Now`", func() error { _, err := remote.Now(time.Second); return err })
 }

@@ -1,19 +1,22 @@
 //! Times the Rust crate. tests/bindings/run.py starts a cluster for it.
 
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use spanclock::{Clock, Id, Scope};
 
+fn time<T>(name: &str, call: impl FnMut() -> T) {
+    time_rounds_of(200_000, name, call);
+}
+
 /// The median of several rounds. The calls are foreign, so none can be optimized away.
-fn time<T>(name: &str, mut call: impl FnMut() -> T) {
-    const CALLS: u32 = 200_000;
+fn time_rounds_of<T>(calls: u32, name: &str, mut call: impl FnMut() -> T) {
     let mut rounds = [(); 21].map(|()| {
         let start = Instant::now();
-        (0..CALLS).for_each(|_| drop(call()));
+        (0..calls).for_each(|_| drop(call()));
         start.elapsed()
     });
     rounds.sort();
-    println!("| Rust | {name} | {:.0} |", rounds[10].as_secs_f64() * 1e9 / f64::from(CALLS));
+    println!("| Rust | {name} | {:.0} |", rounds[10].as_secs_f64() * 1e9 / f64::from(calls));
 }
 
 fn main() -> Result<(), spanclock::Error> {
@@ -44,5 +47,8 @@ fn main() -> Result<(), spanclock::Error> {
     time("`Id::from_str`", || text.parse::<Id>().unwrap());
     time("`Id::to_uuid`", || id.to_uuid());
     time("`Timescale::to_string`", || timescale.to_string());
+    let config = std::path::PathBuf::from(std::env::var("AGENT_CONFIG").unwrap());
+    let remote = spanclock::RemoteClock::open(Some(&config)).unwrap();
+    time_rounds_of(200, "a remote `now`", || remote.now(Duration::from_secs(1)).unwrap());
     Ok(())
 }
