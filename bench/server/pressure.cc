@@ -223,17 +223,20 @@ Traffic host_traffic(const ServerKeys& keys, SiteId site, size_t count, int scop
                      size_t per_card) {
   std::vector<HostKeys> hosts(count);
   for (size_t id = 0; id < count; ++id) hosts[id] = host_keys_of(keys, id);
-  std::vector<Bytes> requests = valid_requests(hosts, site, count);
-  for (uint64_t id = 0; per_card > 0 && id < count; id += per_card) {
-    const HostCard card{.id = id,
-                        .name = fmt::format("host-{:06}", id),
-                        .site = "site",
-                        .version = "0.7.0",
-                        .run = 1,
-                        .serial = 1};
-    requests[id] = seal_request(
-        {.nonce = id, .host = id, .site = site, .card = card, .attendance = Attendance{}},
-        hosts[id]);
+  std::vector<Bytes> requests;
+  requests.reserve(count);
+  for (uint64_t id = 0; id < count; ++id) {
+    // A server gives no time to a host whose request has no attendance.
+    HostRequest request{.nonce = id, .host = id, .site = site, .attendance = Attendance{}};
+    if (per_card > 0 && id % per_card == 0) {
+      request.card = HostCard{.id = id,
+                              .name = fmt::format("host-{:06}", id),
+                              .site = "site",
+                              .version = "0.7.0",
+                              .run = 1,
+                              .serial = 1};
+    }
+    requests.push_back(seal_request(request, hosts[id]));
   }
   return {std::move(requests), ReplyJudge(std::move(hosts), scopes)};
 }
