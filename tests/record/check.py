@@ -1,7 +1,8 @@
 """check.py [-v] FOLDER...: judges records of load.py against the promises. Exit 1 if one is broken.
 FORGE=order|width|refusal|epoch|stale|member|setting|steerer|era|unsaved|lag|retired|utc|no_utc
-or window|late|false_window|evicted|floor|resume changes the record in memory first, to show that
-the check can fail."""
+or window|late|false_window|evicted|floor|resume, or on a record with a resume
+early_step|second_step|long_step|other_step, changes the record in memory first, to show that the
+check can fail."""
 import bisect
 import collections
 import itertools
@@ -9,6 +10,7 @@ import json
 import os
 import sys
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -129,13 +131,50 @@ def judge(d):
                 + "; ".join(story(t))[:900]
             )
 
-    def counted_down(host, scope, since, until=0):
+    def scope_name(host: str, scope: str) -> str:
+        return site[host] if scope == "site" else scope
+
+    def counted_down(host: str, scope: str, since: int, until: int) -> bool:
         """Whether `status` counted down a wait of this scope then, or in the 3 s before."""
-        name = site[host] if scope == "site" else scope
         return any(
-            name in x["scopes"] and since - 3 * S < x["b"] and x["a"] < max(since, until)
+            scope_name(host, scope) in x["scopes"] and since - 3 * S < x["b"] and x["a"] < until
             for x in of("countdown")
         )
+
+    # A scope resumes just after its last countdown of an episode.
+    resumes = {(name, episode(x["a"])["a"]): x for x in of("countdown") for name in x["scopes"]}
+    stepped = set()
+
+    def is_step_of_resume(host: str, flag: dict[str, Any]) -> bool:
+        """A resume explains one broken rate, in its own scope, within 3 s. The time may step by two
+        healthy half-widths, and by the drift since the faults began."""
+        key = scope_name(host, flag["scope"]), episode(flag["t"])["a"]
+        if key not in resumes or key in stepped:
+            return False
+        if not resumes[key]["a"] < flag["t"] < resumes[key]["b"] + 3 * S:
+            return False
+        stepped.add(key)
+        return flag["by"] < 10e6 + 350e-6 * (flag["t"] - key[1])
+
+    def forge_beside_resume(name: str, last: dict[str, Any]) -> None:
+        """Plants an error that this resume must not excuse."""
+        scope = "site" if name in sites else name
+        inside = [name] if name in sites else steady[0]["regions"].get(name, [])
+        own = [i for i, h in enumerate(hosts) if site[h] in inside]
+        others = [i for i, h in enumerate(hosts) if site[h] not in {n for n, _ in resumes}]
+        for who in (others if FORGE == "other_step" else own)[:1]:
+            step = {"kind": "too_fast", "who": who, "scope": scope, "t": last["b"] + S, "by": 1000}
+            forged = {
+                "early_step": [{**step, "t": last["a"] - 2 * S}],
+                "second_step": [step, step],
+                "long_step": [{**step, "by": S}],
+                "other_step": [{**step, "scope": "site"}],
+            }
+            flags.extend(forged.get(FORGE, []))
+
+    flags = [json.loads(line) for line in open(d / "bad.jsonl")]
+    for (name, _), last in resumes.items() if FORGE else ():
+        forge_beside_resume(name, last)
 
     def falls_back(host, e):
         """On its base span: after 8 s of widening, or as its agent is stopped. That span was
@@ -167,11 +206,11 @@ def judge(d):
     # Order again here, on its sample.
     own = collections.defaultdict(list)
     [own[e["node"]].append(e["a"]) for e in of("jump") + of("reboot")]
-    for e in map(json.loads, open(d / "bad.jsonl")):
+    for e in flags:
         who = hosts[e["who"]] if e["who"] < 200 else "remote"
         if e["kind"] == "growth" and falls_back(who, e):
             c["fallbacks_on_base_spans"] += 1
-        elif e["kind"] in ("too_slow", "too_fast") and counted_down(who, e["scope"], e["t"]):
+        elif e["kind"] in ("too_slow", "too_fast") and is_step_of_resume(who, e):
             c["steps_at_a_resume"] += 1
         elif not (
             e["kind"] == "growth"
@@ -275,7 +314,7 @@ def judge(d):
         bad("U1_misses_utc", r[1], hosts[r[0]], r[3] / 1e6)
     # Width and liveness: from 3 s after anything last changed, every read that is owed succeeds and
     # is under 5 ms, plus exception 2.
-    excess = offset = (0, t0)
+    excess, offsets = (0, t0), {}
     widest = 0
     elected = [e for e in ev if e["kind"] == "elected"]
     for e in steady:
@@ -320,9 +359,11 @@ def judge(d):
             excess = (left, e["a"] + 3 * S)
         # A resume adds the cluster's half-width and an offset, of its whole width at its widest.
         widest = max([widest, *((v[1] or 0) / 1e6 for v in e.get("states", {}).values())])
-        if any(ep["a"] < x["a"] < e["b"] for x in of("countdown")):
-            offset = (3 * widest + left, e["b"])
-        resumed = max(offset[0] - 0.05 * (e["a"] + 3 * S - offset[1]) / S, 0)
+        for x in of("countdown"):
+            if ep["a"] < x["a"] < e["b"]:
+                offsets.update(dict.fromkeys(x["scopes"], (3 * widest + left, e["b"])))
+        resumed = {n: ms - 0.05 * (e["a"] + 3 * S - at) / S for n, (ms, at) in offsets.items()}
+        still_wide = any(ms >= 5 for ms in resumed.values())
         if any(a < e["b"] and b > e["a"] for a, b in stalls):
             c["windows_skipped_for_stalls"] += 1
             continue
@@ -374,7 +415,7 @@ def judge(d):
                 half = half.max() if i < 200 else half.min()
                 far = world["rtt_ms"] * (not serves(x)) / 2
                 limit = 5 + far + left + (bool(left) and k and world["rtt_ms"] / 2 + 1)
-                limit = max(limit, resumed * bool(k))
+                limit = max(limit, resumed.get(scope_name(h, name), 0))
                 if half >= limit:
                     worst[h, name] = f"{half:.2f} ms, limit {limit:.2f}"
                 elif half >= 5:
@@ -400,7 +441,7 @@ def judge(d):
                 n: v for n, v in e["states"].items() if v[0] not in ("steering", "following")
             }:
                 bad("C32_member_not_back", e["a"], odd)
-            elif e["check"] and not (worst or left or e["waits"] or resumed >= 5):
+            elif e["check"] and not (worst or left or e["waits"] or still_wide):
                 bad("O7_check_fails", e["a"], e["check_said"][-400:])
     for e in of("narrow"):
         c["max_s_to_narrow"] = max(c["max_s_to_narrow"], round(3.5 + (e["b"] - e["a"]) / S, 1))

@@ -94,6 +94,7 @@ with Rig(
     references = R.sample(w.core, 3 if len(w.core) >= 3 else 1) if UTC else []
     walls_behind: collections.Counter[str] = collections.Counter()  # the furthest they have been
     wild, pool = set(), ThreadPoolExecutor()
+    resumed: set[str] = set()  # the sites and regions that have not narrowed since they resumed
 
     def snap(what, **k):
         w.note(
@@ -116,6 +117,7 @@ with Rig(
         found = (re.match(r"in the scope of \w+ (\w+),", x["why"]) for x in waits if x["left_ns"])
         if scopes := [match[1] for match in found if match]:
             w.note("countdown", a, scopes=scopes)
+            resumed.update(scopes)
         return scopes
 
     def poller():
@@ -988,6 +990,14 @@ with Rig(
     def wide(limit):
         return {f"{h}:{k}": v for h in hosts for k in owed(h) if (v := w.width(h, k)) >= limit}
 
+    def wide_scopes() -> dict[str, float]:
+        """The widest host's half-width in each scope that has not settled."""
+        widest = {}
+        for key, ms in sorted(wide(4.2).items(), key=lambda item: item[1]):
+            host, scope = key.split(":")
+            widest[w.site[host] if scope == "site" else scope] = ms
+        return widest
+
     def look(what):
         if bad := wide(5):
             h, k = max(bad, key=bad.get).split(":")
@@ -1116,7 +1126,7 @@ with Rig(
 
             # A scope that has resumed may take minutes to narrow, and check.py follows that.
             def settled():
-                return not any(":cluster" in k or v > 250 for k, v in wide(4.2).items())
+                return all(name in resumed and ms <= 250 for name, ms in wide_scopes().items())
 
             if not until(settled, 15):
                 look("late")
@@ -1129,6 +1139,7 @@ with Rig(
                 )
                 break
             w.note("narrow", t)
+            resumed.intersection_update(wide_scopes())
     finally:
         over = True
         [t.join() for t in watchers]
