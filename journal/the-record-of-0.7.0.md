@@ -126,3 +126,39 @@ My own mistakes, each of which looked like a wrong answer at first:
 - A rate seemed broken 21 s after a resume. It was the resume's step, which shows only once spans are narrower than it.
 - `cuts.py` allowed the step at the power cut. With an unheard host, which I added, the old time goes on until the lease ends. It now allows the step there instead.
 - The first planted error of order moved a span by 2 ms, and happened to pick a wider span. It was missed, rightly.
+
+## Repeated after the last mends
+
+A second tester, also a model that had written none of the code, repeated the check on ededfede with fresh seeds. **It found no wrong answer, loss or hang.** Two deadlines were missed, once each.
+
+| load | first seed | count | verdict |
+| --- | --- | --- | --- |
+| a site, and a region, cut off for 15 minutes | 234930 | 36 million reads, and 19 million by 0.6.0's library; 323,000 remote reads; 148,000 commits and 3,700 snapshots | All 14 checks held in both, and each found its planted error. The widest span inside was 1.7 ms. The site resumed after 12.1 s, at 2.4 to 3.7 ms. |
+| `load.py`, `PATHS=1 STREAMS=1` | 234930 | 18 runs, 182 episodes, 27 with a resume; 48 million reads | one flag |
+| `load.py`, `MORE=1 CLOCKS=1 CORE=1 STREAMS=1` | 234960 | 6 runs, 54 episodes, 11 with a resume; 3 new eras; 14 million reads | held |
+| `cuts.py`, `POWER_CUTS=1` | 234930 | 3 runs, 9 power cuts; 7.6 million reads | one flag |
+| `ledgers.py` | 234930 | 17 rounds, 8 resumes, 256,000 events | 41,000 claims contradicted without the lists, and none with them |
+| upgrades from 0.6.0, at levels 3 and 4 | | 3.0 million reads | none refused or out of order; 2.9 ms at most |
+| what 0.1.0 to 0.6.0 stored | | 6 releases | opened |
+| own scopes after faults, simulated | 25221096, 272883, 17223099 | 45 cases | right |
+| churn | | 5 cases | right |
+
+Not repeated: UTC, and all that the first check left out.
+
+| flag | seed | what it was |
+| --- | --- | --- |
+| The servers have the time again only after 3.1 to 3.4 s. | 234945 | All servers rebooted and changed their ports, much as in 820001. No host refused a read. |
+| One remote read times out, 16 s after a heal. | `cuts.py` 234931 | The readers of all three sites timed out at that instant, and every scope's frames paused with them. Two clusters shared two cores, so the test's wire had probably fallen behind, though it reported that only 3 s later. On cores of its own, the seed had no flag. The first result stands. |
+
+Seven of the 24 runs of `load.py` ended early, because a scope was still over 4.2 ms 18 s after the faults. Each followed reboots or a `recover`, and was within the checker's limit.
+In 234930, a region that was given other sites while one site's servers were off began at 17.5 ms, and took 18 s to reach 5 ms.
+
+A review had found `check.py` and `load.py` looser than before leases in three points. They were tightened before these runs.
+
+| it allowed | it now allows |
+| --- | --- |
+| any broken rates in a scope, from the start of its countdown to 3 s after | one step, in the 3 s after the countdown's end, of under 10 ms and the drift since the faults began |
+| a higher limit on width in every site and region, after one had resumed | that limit in the scope that resumed |
+| new faults while any site or region was still wide | new faults while a scope that resumed is still wide |
+
+Four new forgeries of steps are each caught. On the 67 earlier records from seeds 820000, 830000 and 850000, the only new flag is in 830004, which had flags already: its region was 7.6 ms wide after the wall clocks had stepped while site b's daemons were stopped.
