@@ -107,3 +107,16 @@ We traced these too late to change the release.
 - **The steerer's peaks** of 8,000 to 10,000 packets a second come from fetches of the configuration, at the start. Heartbeats and their answers are 3,500 of the calm 5,300.
 
 Neither patch has a test, or has been through the swarm. `day.toml` and `million.toml` were not played to their ends. The other simulated benchmarks of `bench/scenarios` pass.
+
+## On 29 machines, in turn with 0.6.0
+
+[The method](../docs/performance/machines.md#one-crowded-site) is the manual's, with 0.6.0 at feature level 4.
+
+| hosts a server | release | median read | before the site is lost | after | the median machine's widest host, after |
+| --- | --- | --- | --- | --- | --- |
+| 400 | 0.6.0 | 1.79, 1.74, 2.07 | 3.11, 3.75, 4.82 | 4.47, 3.78, 4.88 | 2.29, 1.65, 2.62 |
+| | 0.7.0 | 2.16, 1.45, 1.52 | 4.69, 2.92, 3.31 | 2.47, 3.09, 3.60 | 1.64, 1.46, 2.01 |
+| 5,000 | 0.6.0 | 3.15, 3.70, 2.80 | 8.59, 8.68, 8.09 | 6.95, 7.37, 6.52 | 4.58, 3.61, 3.18 |
+| | 0.7.0 | 2.66, 3.31, 2.75 | 6.95, 6.95, 4.95 | 4.02, 6.57, 7.45 | 2.88, 3.90, 4.12 |
+
+With 400 hosts a server, up to 6, 9 and 30% of 0.7.0's hosts left a sound site, and under 1% of 0.6.0's. That regression is not traced.
