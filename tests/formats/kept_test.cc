@@ -27,7 +27,7 @@ TEST_P(Kept, ADiskKeepsItsRosterAndItsVotes) {
   for (const char* name : {"votes.state", "disproofs.state"}) {
     const quorum::DiskRecord record = disk(name);
     EXPECT_EQ(record.state.head.membership, quorum::digest_of_configuration(record.configuration));
-    EXPECT_EQ(record.configuration.value().settings.feature_level, kOwnScopesLevel);
+    EXPECT_EQ(record.configuration.value().settings.feature_level, GetParam() == "0.6.0" ? 4 : 5);
     EXPECT_THAT(decode<std::vector<VoterRecord>>(record.votes).value(), testing::SizeIs(1));
   }
 }
@@ -44,7 +44,7 @@ TEST_P(Kept, AnAgentsFileKeepsItsEraAndSpans) {
   EXPECT_TRUE(stored[Scope::site]);
 }
 
-INSTANTIATE_TEST_SUITE_P(Samples, Kept, testing::Values("0.6.0"));
+INSTANTIATE_TEST_SUITE_P(Samples, Kept, testing::Values("0.6.0", "0.7.0"));
 
 }  // namespace
 }  // namespace sc::test

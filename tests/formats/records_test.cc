@@ -140,9 +140,10 @@ TEST(Disk, HasANewVersionOnlyWhileItHoldsADisproof) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Samples, Release,
-                         testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"));
+                         testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0",
+                                         "0.7.0"));
 INSTANTIATE_TEST_SUITE_P(Samples, ReleaseWithNotes,
-                         testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"));
+                         testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"));
 
 }  // namespace
 }  // namespace sc::test

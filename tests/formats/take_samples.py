@@ -117,7 +117,7 @@ def take_kept(samples: Path, stack: contextlib.ExitStack) -> None:
         stack.callback(stack.enter_context(node).kill)
 
     # Loopback beats the floor, so s1 and s2 disprove it.
-    spanclock("init", "--dir", folder, "--feature-level=4", "--floor=east,west,5",
+    spanclock("init", "--dir", folder, "--floor=east,west,5",
               *(f"--unmasked-site={site}" for site in sites.values()),
               *(f"--server={name},{site},{address(name)}" for name, site in sites.items()))
     for name in sites:

@@ -47,7 +47,7 @@ TEST_P(Used, WhatCommandsHaveSeenIsKept) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Samples, Used,
-                         testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"));
+                         testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"));
 
 }  // namespace
 }  // namespace sc::test
