@@ -86,8 +86,8 @@ def lint(extent: Extent) -> list[Check]:
 
 def upgrades() -> list[Check]:
     runs = {"stored": ["stored", "build"]}
-    for level in ("3", "4"):
-        runs[f"at-level-{level}"] = ["rolling", "build-ci/0.6.0/build", "build", level,
+    for release, level in ("0.6.0", "3"), ("0.6.0", "4"), ("0.7.0", "5"):
+        runs[f"at-level-{level}"] = ["rolling", f"build-ci/{release}/build", "build", level,
                                      "build-ci/0.4.0/build"]
     return [Check(f"upgrade/{name}", shell_function("upgrade", 4, *words), 4, realtime=True,
                   expected_s=UNMEASURED_S)

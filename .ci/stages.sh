@@ -1,8 +1,8 @@
 # shellcheck shell=bash
 # The commands of CI's stages. .ci/plan.py says when each runs, and has those made of many checks.
 
-last_release=0.6.0
-last_releases_commit=a6e6e6e2
+last_release=0.7.0
+last_releases_commit=84bd8348
 tools=$PWD/build-ci/tools
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
@@ -64,6 +64,7 @@ build_release() {
 
 stage_build_releases() {
   build_release 0.4.0 2d9f6db
+  build_release 0.6.0 a6e6e6e2
   build_release $last_release $last_releases_commit
 }
 

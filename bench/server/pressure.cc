@@ -232,7 +232,7 @@ Traffic host_traffic(const ServerKeys& keys, SiteId site, size_t count, int scop
       request.card = HostCard{.id = id,
                               .name = fmt::format("host-{:06}", id),
                               .site = "site",
-                              .version = "0.7.0",
+                              .version = "0.7.1",
                               .run = 1,
                               .serial = 1};
     }

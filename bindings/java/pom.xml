@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>spanclock</groupId>
   <artifactId>spanclock</artifactId>
-  <version>0.7.0</version>
+  <version>0.7.1</version>
   <name>Spanclock</name>
   <description>
     Time intervals that prove which event came first, from a Spanclock cluster.

@@ -47,7 +47,8 @@ def environment() -> dict[str, str]:
         "OLD_PG_CONFIG": "old-postgres/bin/pg_config",
         "PYTHON312": "python312/bin/python3.12",
         "PYTHON39": "python39/bin/python3.9",
-        "LAST_RELEASE": "../0.6.0",
+        "LAST_RELEASE": "../0.6.0",  # the last before feature level 5
+        "RELEASE_0_7_0": "../0.7.0",
         "RELEASE_0_4_0": "../0.4.0",
     }
     return {

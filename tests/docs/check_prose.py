@@ -20,7 +20,8 @@ def this_release() -> str:
 
 
 def faults(page: Path) -> Iterator[str]:
-    name, text = str(page.relative_to(ROOT)), prose(page)
+    name = str(page.relative_to(ROOT))
+    text = re.sub(r"\]\([^)]*\)", "]", prose(page))  # a reader doesn't see a link's target
     if not name.startswith(MAY_NAME_RELEASES):
         for release in set(re.findall(r"(?<![\d.])0\.\d+\.\d+(?!\.?\d)", text)) - {this_release()}:
             yield f"{name}: it names release {release}; move that to docs/upgrades.md"

@@ -16,7 +16,7 @@ from utc_reference import stand_in_for_chronyd
 OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
 LEVEL = int(sys.argv[3])
 OLDEST = Path(sys.argv[4]).resolve() / "bin"
-OWN_SCOPES_LEVEL = 4
+OWN_SCOPES_LEVEL, LEASES_LEVEL = 4, 5
 REGION = "north"
 
 
@@ -78,13 +78,15 @@ def roll(nodes: Nodes, release: Path, names: list[str]) -> None:
 
 
 def change_while_mixed(nodes: Nodes) -> None:
-    """Each release's command asks for a change, which only the old release steers."""
-    expect_refusal(nodes, THIS, "until every server is upgraded", "steer", "transfer", "s1")
-    expect_refusal(nodes, THIS, "upgrade it first", "settings", "set", "--feature-level", "5")
+    """Each release's command asks for a change. Below level 5 only the old release steers."""
+    if LEVEL < LEASES_LEVEL:
+        expect_refusal(nodes, THIS, "until every server is upgraded", "steer", "transfer", "s1")
+        expect_refusal(nodes, THIS, "upgrade it first", "settings", "set", "--feature-level", "5")
     expect(nodes.ask(THIS, "settings", "set", "--feature-level", "4")["feature_level"] == LEVEL,
            "asking for level 4 changes nothing")
     for asker, poll_ms in ((OLD, 12), (THIS, 10)):
-        nodes.ask(asker, "steer", "transfer", "s3")
+        upgraded_steers = LEVEL == LEASES_LEVEL and asker == OLD
+        nodes.ask(asker, "steer", "transfer", "s1" if upgraded_steers else "s3")
         nodes.ask(asker, "settings", "set", "--poll-ms", str(poll_ms))
         for release in (OLD, THIS):
             expect(nodes.ask(release, "settings", "show")["host_poll_ns"] == poll_ms * 10**6,
@@ -134,7 +136,10 @@ def upgrade(servers: int, sites_of_one: list[str]) -> None:
             roll(nodes, THIS, others)
             roll(nodes, OLD, first + others)
             roll(nodes, THIS, others + first)
-            finish_late(nodes, last, sites_of_one)
+            if LEVEL < LEASES_LEVEL:
+                finish_late(nodes, last, sites_of_one)
+            else:
+                roll(nodes, THIS, [last])
             expect_kept(before, nodes.ask(THIS, "status"))
             new_stamp = str(nodes.stamp(THIS))
         expect(nodes.ask(THIS, "status")["era"] == before["era"], "the era goes on")

@@ -37,7 +37,7 @@ with World() as w:
     w.bin = BIN
     before = kept()
     upgrade("s1", *H)
-    until(lambda: "0.7.0" in w.admin("status").stdout, 10, "s1 doesn't answer")
+    until(lambda: "0.7.1" in w.admin("status").stdout, 10, "s1 doesn't answer")
     ignored = bool(until(is_ignoring, 3 if control else 20))
     named = "before 0.6.0, which are s2, s3;" in w.admin("status").stdout
     refused = "before 0.6.0" in w.admin("recover", "--trust-hosts", "--yes").stderr
