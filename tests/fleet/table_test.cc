@@ -67,6 +67,17 @@ TEST_F(Table, ASilentHostExpires) {
   EXPECT_EQ(table.size(), 0);
 }
 
+TEST_F(Table, TheServersOwnPauseIsNoSilenceOfAHost) {
+  table.set_expiry(0s);
+  table.add(sighting("h", keys), 0s);
+  table.on_pause(1h, 1h);
+  table.measure(1h + kSilentAfter);
+  EXPECT_EQ(table.size(), 1);
+  EXPECT_LT(ask<Spreads>(AskSpreads{}, 1h).listening, 0s);
+  table.measure(1h + kSilentAfter + 1ms);
+  EXPECT_EQ(table.size(), 0);
+}
+
 TEST_F(Table, RecoverStillWaitsForASlowHostThatHasLeftOrExpired) {
   table.set_expiry(1h);
   for (Sighting host : {sighting("h", keys), goodbye("h", keys)}) {

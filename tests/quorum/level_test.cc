@@ -65,6 +65,18 @@ TEST(FeatureLevel, StaysWhileAnOlderServerCanSteer) {
   EXPECT_EQ(world.leader(), 2);
 }
 
+TEST(FeatureLevel, StaysThoughTheSteererHasOftenBeenPaused) {
+  Story world({.members = 3});
+  for (const Index paused : {0, 1, 0, 1, 2}) {
+    world.pause(paused);
+    world.run(2s);
+    world.resume(paused);
+    world.run(1s);
+  }
+  ASSERT_NE(world.leader(), 2);
+  EXPECT_EQ(level_beside_an_older_server(world, 5s), kFoundingLevel);
+}
+
 TEST(FeatureLevel, RisesOnceAnOlderServerHasBeenSilentForThreeSeconds) {
   Story world({.members = 3});
   EXPECT_EQ(level_beside_an_older_server(world, 1s), kFoundingLevel);

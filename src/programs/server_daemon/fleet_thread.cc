@@ -1,6 +1,7 @@
 #include "programs/server_daemon/fleet_thread.h"
 
 #include "common/base/version.h"
+#include "common/time/wall_steps.h"
 #include "platform/os/entropy.h"
 #include "platform/os/threads.h"
 
@@ -24,8 +25,8 @@ bool FleetThread::Inlet::put(Sighting sighting) {
 FleetThread::FleetThread(ServerId self, const std::shared_ptr<const ServerKeys>& keys,
                          const UdpSocket& socket, size_t inlets, bool restarted,
                          Duration host_expiry)
-    : socket_(&socket), table_(self, std::string(version()), *keys) {
-  table_.begin(steady_now() + (restarted ? kCardPeriod + 1s : 0s), random_u64());
+    : socket_(&socket), table_(self, std::string(version()), *keys), reached_(steady_now()) {
+  table_.begin(steady_now() + (restarted ? kCardsReturnIn : 0s), random_u64());
   table_.set_expiry(host_expiry);
   keys_.put(keys);
   while (inlets_.size() < inlets) inlets_.emplace_back(waker_);
@@ -46,12 +47,19 @@ bool FleetThread::take(const Received& packet) {
   return true;
 }
 
+Duration FleetThread::reach(Duration now) {
+  if (const Duration late = now - reached_ - kLongestSleep; late > kLongestAbsence)
+    table_.on_pause(late, now);
+  reached_ = std::max(reached_, now);
+  return now;
+}
+
 void FleetThread::take_cards() {
   for (Inlet& inlet : inlets_) {
     for (size_t taken = 0; taken < Inlet::kCapacity; ++taken) {
       auto sighting = inlet.queue_.pop();
       if (!sighting) break;
-      table_.add(std::move(sighting->first), sighting->second);
+      table_.add(std::move(sighting->first), reach(sighting->second));
     }
   }
 }
@@ -67,7 +75,7 @@ void FleetThread::run() {
       keys = newest;
       table_.set_keys(*keys);
     }
-    if (const Duration start = steady_now(); start >= next_measure) {
+    if (const Duration start = reach(steady_now()); start >= next_measure) {
       table_.measure(start);
       // Cards that come meanwhile may be dropped, so a large table is measured less often.
       next_measure = start + std::max(kMeasurePeriod, 20 * (steady_now() - start));
@@ -77,7 +85,7 @@ void FleetThread::run() {
     if (!request) {
       wait_readable(waker_.fd(), kLongestSleep);
       waker_.clear();
-    } else if (const auto reply = table_.respond(request->bytes, steady_now())) {
+    } else if (const auto reply = table_.respond(request->bytes, reach(steady_now()))) {
       if (request->from != Address{}) socket_->send(request->from, *reply, request->to);
     }
   }

@@ -57,6 +57,8 @@ class FleetThread {
 
   void run();
   void take_cards();
+  // Tells the table of any pause before `now`, and returns that.
+  Duration reach(Duration now);
 
   Waker waker_;
   std::deque<Inlet> inlets_;
@@ -68,6 +70,7 @@ class FleetThread {
   // The thread's own.
   const UdpSocket* socket_;
   HostTable table_;
+  Duration reached_;
 
   std::thread thread_;
 };

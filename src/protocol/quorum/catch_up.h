@@ -23,7 +23,7 @@ class CatchUp {
   bool on_fetched(const Fetched& fetched);
   void on_fetch(const Fetch& fetch, const Sender& sender);
   void on_timer();
-  LocalTime next_timer() const { return wanted_ ? wanted_->ask_at : kNever; }
+  AwakeTime next_timer() const { return wanted_ ? wanted_->ask_at : kNeverAwake; }
 
   bool fetching() const { return wanted_.has_value(); }
   void abandon() { wanted_.reset(); }
@@ -35,8 +35,8 @@ class CatchUp {
     Assembly assembly;
     Digest base = 0;  // as in the pieces that have come
     uint32_t asked_below = 0;
-    LocalTime ask_at;
-    LocalTime give_up_at;
+    AwakeTime ask_at;
+    AwakeTime give_up_at;
   };
   struct Remembered {
     Digest digest = 0;

@@ -38,7 +38,7 @@ void Election::on(const Heartbeat& heartbeat, const Sender& sender) {
 
 void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
   const Epoch epoch = heartbeat.head.position.epoch;
-  const LocalTime now = context_->now;
+  const AwakeTime now = context_->now;
   const Timing timing = context_->timing();
   context_->store.promise(epoch, 0);
   // The steerer relays what it gets no direct answer to, even if later beats have overtaken it.
@@ -75,7 +75,7 @@ void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
 // The steerer names the seats that it doesn't hear. A server has to ask for a new list of seats,
 // so one that goes without it for as long isn't heard either.
 void Election::note_hearing(const Heartbeat& heartbeat) {
-  std::optional<LocalTime>& since = last_leader_.lacks_membership_since;
+  std::optional<AwakeTime>& since = last_leader_.lacks_membership_since;
   if (heartbeat.head.membership == context_->store.head().membership) {
     since.reset();
     context_->quiet = heartbeat.quiet_or_unheard();
@@ -91,7 +91,7 @@ void Election::note_hearing(const Heartbeat& heartbeat) {
 
 // Takes the heartbeat as a sign of a working steerer, and puts off any campaign.
 void Election::support(const Heartbeat& heartbeat) {
-  const LocalTime now = context_->now;
+  const AwakeTime now = context_->now;
   const Timing timing = context_->timing();
   turns_from_ = last_leader_.heard_until =
       std::min(now + timing.takeover, last_leader_.majority_due);
@@ -162,7 +162,8 @@ void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
                                        .readers_disagree = stall && stall->watch.readers_disagree,
                                        .unproven = !context_->proven,
                                        .floor = stall ? store.head().floor : EraFloor{},
-                                       .had_frames = stall && stall->watch.had_frames}));
+                                       .had_frames = stall && stall->watch.had_frames,
+                                       .lag = stall ? stall->watch.lag : 0ns}));
 }
 
 void Election::on(const Fetched& fetched, const Sender& /*sender*/) {

@@ -16,6 +16,7 @@ constexpr size_t kFewFollowers = 16;
 // Beyond that it sends so many copies, which reach the largest roster in two hops.
 constexpr size_t kCopies = kMostServers / kMostOnward;
 constexpr size_t kRecentPayloads = 32;
+constexpr size_t kRecentBeats = 64;
 
 uint64_t sequence_in(Epoch epoch, const Position& position) {
   return position.epoch == epoch ? position.sequence : 0;
@@ -46,7 +47,7 @@ void Followers::on_proposal(uint64_t sequence, uint64_t last_beat) {
 
 void Followers::on_ack(const Ack& ack, const Sender& sender) {
   if (ack.epoch != epoch_ || ack.promised != epoch_) return;
-  const LocalTime now = context_->now;
+  const AwakeTime now = context_->now;
   Follower& follower = followers_.try_emplace(sender.server, unheard_).first->second;
   if (ack.incarnation != follower.incarnation) {
     if (ack.beat <= follower.beat) return;  // late, from an incarnation that has ended
@@ -68,6 +69,11 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
     if (follower.stall) {
       follower.stall->watch.readers_disagree = ack.readers_disagree;
       follower.stall->watch.had_frames = ack.had_frames;
+      follower.stall->watch.lag = ack.lag;
+      const auto beat = recent_beats_.find(ack.beat);
+      follower.stall_asked =
+          beat != recent_beats_.end() ? std::optional{beat->second} : std::nullopt;
+      follower.stall_heard = context_->monitor->instant;
     }
     follower.wall = ack.wall;
   }
@@ -90,7 +96,9 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
 
 void Followers::broadcast(const Heartbeat& heartbeat, const Packed& whole) {
   const Membership& membership = context_->membership();
-  const LocalTime now = context_->now;
+  const AwakeTime now = context_->now;
+  recent_beats_[heartbeat.beat] = context_->monitor->instant;
+  if (recent_beats_.size() > kRecentBeats) recent_beats_.erase(recent_beats_.begin());
   const size_t followers = membership.seats().size() - 1;
   std::optional<Packed> brief;
   if (followers > kFewFollowers && followers * whole.datagrams.size() > kMostDatagrams) {
@@ -238,8 +246,9 @@ std::optional<Watch> Followers::watch() const {
     const Follower follower = find(membership.id(seat));
     if (membership.id(seat) == context_->self) continue;
     // A member that hasn't answered yet counts as not having listened.
-    if (may_be_running(seat))
-      all->add(follower.stall ? follower.stall->watch : Watch{}, context_->now - follower.heard);
+    if (!may_be_running(seat)) continue;
+    all->add(follower.stall ? follower.stall->watch : Watch{},
+             Age::between(follower.stall_asked, follower.stall_heard, context_->monitor->instant));
   }
   return all;
 }

@@ -48,8 +48,9 @@ void Moves::on(const AddressClaim& claim, const Sender& sender) {
         reached_ || (claim.address == self_.address && claim.wan_address == self_.wan_address);
     return;
   }
+  // Only a member can move. One that has the name of a former voter is a new server.
+  if (!transport.has_seat(server)) return;
   const Member* known = transport.find(server);
-  if (known == nullptr) return;
   const bool announced = sender.server == server && claim.round == 0;
   if (const ServerId steerer = election_->steerer();
       announced && steerer != 0 && steerer != context_->self && steerer != server) {
@@ -72,7 +73,7 @@ void Moves::on(const AddressClaim& claim, const Sender& sender) {
 }
 
 void Moves::advance() {
-  const LocalTime now = context_->now;
+  const AwakeTime now = context_->now;
   context_->transport.drop_outdated_redirects();
   if (election_->steerer() != 0) steerer_heard_ = now;
   // With an old disk or none, a server can't tell from its own roster that it has moved.
@@ -113,11 +114,14 @@ void Moves::commit(Leader& leader) {
   const auto own = reached_ || alone ? own_move() : std::nullopt;
   if (!own && context_->transport.redirects().empty()) return;
   Configuration configuration = context_->membership().configuration();
+  bool changed = false;
   for (Seat& seat : configuration.seats) {
     const ServerId server = seat.member.id();
-    seat.member = own && server == context_->self ? *own : *context_->transport.find(server);
+    const Member& now_at =
+        own && server == context_->self ? *own : *context_->transport.find(server);
+    changed |= std::exchange(seat.member, now_at) != now_at;
   }
-  leader.change_addresses(std::move(configuration));
+  if (changed) leader.change_addresses(std::move(configuration));
 }
 
 }  // namespace sc::quorum

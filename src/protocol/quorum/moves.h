@@ -26,8 +26,8 @@ class Moves {
   struct Check {
     Member member;
     uint64_t round = 0;
-    LocalTime ends;
-    LocalTime challenge_at;
+    AwakeTime ends;
+    AwakeTime challenge_at;
     bool answered = false;  // at the new address
   };
 
@@ -43,8 +43,8 @@ class Moves {
   Member self_;
   std::map<ServerId, Check> checks_;
   bool reached_ = false;  // another server has reached this one at its configured address
-  LocalTime announce_at_;
-  LocalTime steerer_heard_;
+  AwakeTime announce_at_;
+  AwakeTime steerer_heard_;
   size_t announcements_ = 0;
 };
 

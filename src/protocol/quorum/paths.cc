@@ -15,7 +15,7 @@ constexpr uint32_t kMessagesOfASilence = 3;
 
 }  // namespace
 
-void Paths::Unconfirmed::add(LocalTime now) {
+void Paths::Unconfirmed::add(AwakeTime now) {
   if (messages == 0) first = now;
   messages = std::min(messages + 1, kMessagesOfASilence);
   last = now;
@@ -56,7 +56,7 @@ PathNumber Paths::any(Random& random) const {
   return count == 0 ? steady_ : working[random.below(count)];
 }
 
-void Paths::on_sent(PathNumber path, LocalTime now) {
+void Paths::on_sent(PathNumber path, AwakeTime now) {
   paths_[path].works = false;
   paths_[path].sent.add(now);
   silence_.add(now);

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "common/base/random.h"
+#include "common/time/awake_time.h"
 #include "common/wire/datagram.h"
 #include "common/wire/keys.h"
 
@@ -35,7 +36,7 @@ class Paths {
   PathNumber steady() const { return steady_; }
   // One whose last datagram arrived, so that a path that dies costs one exchange.
   PathNumber any(Random& random) const;
-  void on_sent(PathNumber path, LocalTime now);
+  void on_sent(PathNumber path, AwakeTime now);
 
   // The path to try now because none is known to work, if that is so.
   std::optional<PathNumber> trial_in_silence(Duration patience);
@@ -44,11 +45,11 @@ class Paths {
 
  private:
   struct Unconfirmed {
-    LocalTime first;
-    LocalTime last;
+    AwakeTime first;
+    AwakeTime last;
     uint32_t messages = 0;
 
-    void add(LocalTime now);
+    void add(AwakeTime now);
     Duration length() const { return last - first; }
   };
   struct Path {
@@ -60,8 +61,8 @@ class Paths {
 
   std::array<Path, kPaths> paths_;
   Unconfirmed silence_;                 // on all paths together
-  std::optional<LocalTime> delivered_;  // when the latest datagram that arrived had left
-  LocalTime tried_in_silence_;
+  std::optional<AwakeTime> delivered_;  // when the latest datagram that arrived had left
+  AwakeTime tried_in_silence_;
   PathNumber steady_ = 0;
   PathNumber turn_ = 0;
   uint16_t heard_ = 0;

@@ -20,7 +20,7 @@ Packed large_challenge() {
 }  // namespace
 
 void Probes::probe() {
-  const LocalTime now = context_->now;
+  const AwakeTime now = context_->now;
   if (now < probe_at_) return;
   probe_at_ = now + kBetweenProbes;
   const bool repeats = now < std::exchange(listens_until_, now + kHeardFor);
@@ -48,7 +48,7 @@ void Probes::describe(ServerStatus& status) const {
   std::erase_if(status.drops_large_to, [this](ServerId to) { return !heard_.contains(to); });
 }
 
-std::vector<ServerId> Probes::members_without(const Times& times, LocalTime since) const {
+std::vector<ServerId> Probes::members_without(const Times& times, AwakeTime since) const {
   std::vector<ServerId> servers;
   if (!context_->store.roster()) return servers;
   for (const Member& member : context_->store.roster()->members) {

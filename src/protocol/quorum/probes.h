@@ -21,16 +21,16 @@ class Probes {
   void describe(ServerStatus& status) const;
 
  private:
-  using Times = std::map<ServerId, LocalTime>;
+  using Times = std::map<ServerId, AwakeTime>;
 
   std::vector<ServerId> members_without(const Times& times,
-                                        LocalTime since = LocalTime::min()) const;
+                                        AwakeTime since = AwakeTime::min()) const;
 
   Context* context_;
   Times heard_;
   Times answered_large_;
-  LocalTime probe_at_;
-  LocalTime listens_until_;
+  AwakeTime probe_at_;
+  AwakeTime listens_until_;
 };
 
 }  // namespace sc::quorum

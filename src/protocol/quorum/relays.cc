@@ -35,10 +35,10 @@ void RelaySearch::send(ServerId to, const Packed& message, Duration silence) {
 }
 
 void Questions::ask(ServerId to, const Packed& message) {
-  const LocalTime now = context_->now;
+  const AwakeTime now = context_->now;
   context_->transport.send_any(to, message);
   Open& open = open_.try_emplace(to, Open{.directly = now}).first->second;
-  const LocalTime asked = open.by_any_way.value_or(now);
+  const AwakeTime asked = open.by_any_way.value_or(now);
   open.by_any_way = asked;
   if (!overdue(asked)) return;
   std::erase_if(open_, [&](const auto& old) { return !context_->transport.find(old.first); });
@@ -58,7 +58,7 @@ void Questions::on_answer(ServerId from, ServerId via) {
     open_.erase(found);
     return;
   }
-  const LocalTime now = context_->now;
+  const AwakeTime now = context_->now;
   const auto asked = std::exchange(found->second.by_any_way, std::nullopt);
   const ServerId used = context_->transport.relay(from);
   if (overdue(found->second.directly) && (used == 0 || used == via || (asked && overdue(*asked))))

@@ -39,11 +39,11 @@ class Questions {
  private:
   // When a server was first asked since its last answer, and since its last direct one.
   struct Open {
-    std::optional<LocalTime> by_any_way;
-    LocalTime directly;
+    std::optional<AwakeTime> by_any_way;
+    AwakeTime directly;
   };
 
-  bool overdue(LocalTime asked) const {
+  bool overdue(AwakeTime asked) const {
     return context_->now - asked >= context_->timing().relay_after();
   }
 

@@ -11,9 +11,9 @@ void OutageMonitor::listen_again() {
   if (watcher_) watcher_->listen_again(now_);
 }
 
-void OutageMonitor::run_on(Duration awake) {
-  now_ += awake;
-  clocks.run_on(awake);
+void OutageMonitor::run_on(AwakeTime now, Duration elapsed) {
+  now_ = now;
+  clocks.run_on(elapsed);
 }
 
 // Hosts that get the cluster's time no longer tell their clocks, and that time serves instead.
@@ -33,7 +33,7 @@ void OutageMonitor::on_peers_witness() {
 
 std::optional<Watch> OutageMonitor::watch() const {
   if (!watcher_) return std::nullopt;
-  Watch watch = watcher_->watch(now_);
+  Watch watch = watcher_->watch(now_, instant);
   watch.keeps_time = own_time.readable;
   watch.had_frames = had_frames_;
   return watch;

@@ -22,8 +22,8 @@ class OutageMonitor {
   // Hosts' requests have gone unread. No word is taken until the hosts have been heard again.
   void listen_again();
 
-  // By the time that the process has been running since the last call.
-  void run_on(Duration awake);
+  // `elapsed` since the last call, with any stalls.
+  void run_on(AwakeTime now, Duration elapsed);
   void on_frames();
   // The arguments are the `Watcher`'s, if this begins a watch.
   void on_stall(Duration period, bool new_cluster);
@@ -37,13 +37,14 @@ class OutageMonitor {
   std::optional<ClusterTime> wall_bound(const WallEstimate& stored, const Era& of_floor,
                                         bool has_frame) const;
 
+  Instant instant;  // of the present event
   Duration wall{};  // since the Unix epoch
   OwnTimeNews own_time;
   ClockSample clocks;           // the server passes it around, and empties it after an outage
   uint32_t seconds_to_era = 0;  // by the steerer's account; 0: not known
 
  private:
-  LocalTime now_;
+  AwakeTime now_;
   std::optional<Watcher> watcher_;
   // This very process has taken part in frames, so no word about earlier ones covers it.
   bool had_frames_ = false;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/time/awake_time.h"
 #include "protocol/cluster/roster.h"
 #include "protocol/recovery/word.h"
 
@@ -39,9 +40,8 @@ struct OperatorClaim {
   LocalTime expires;
   uint64_t beat = 0;  // the steerer's, when it last offered the ticket
 
-  // Until then the server campaigns, and may win without the silent members. Unlike the two times
-  // above, this is on the timeline of elections.
-  LocalTime forces_until;
+  // Until then the server campaigns, and may win without the silent members.
+  AwakeTime forces_until;
   Word word = Word::none;        // that came with that order
   std::optional<uint64_t> echo;  // the challenge that the command last repeated
 

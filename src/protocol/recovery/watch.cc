@@ -6,21 +6,38 @@
 
 namespace sc {
 
-void Watch::add(const Watch& other, Duration age) {
+Age Age::between(const std::optional<Instant>& from, const Instant& until, const Instant& now) {
+  const auto since = [&](const Instant& then, Duration unknown) {
+    if (then.oscillator != now.oscillator) return unknown;
+    return std::clamp(now.ticks - then.ticks, 0ns, kLongestElapsed);
+  };
+  return {since(until, 0ns), from ? since(*from, kLongestElapsed) : kLongestElapsed};
+}
+
+void Watch::add(const Watch& other, const Age& age) {
   listened = listened && other.listened;
   keeps_time = keeps_time || other.keeps_time;
   for (HostTime reader : other.readers) {
-    reader.time += age;
+    reader.time += age.least;
     const auto same = [&](const HostTime& known) { return known.is_of_host(reader); };
-    if (readers.size() < kEnoughHosts && std::ranges::none_of(readers, same))
-      readers.push_back(reader);
+    if (readers.size() == kEnoughHosts || std::ranges::any_of(readers, same)) continue;
+    readers.push_back(reader);
+    lag = std::max(lag, std::clamp(other.lag, 0ns, kLongestElapsed) + (age.most - age.least));
   }
-  readers_disagree = readers_disagree || other.readers_disagree;
+  readers_disagree = readers_disagree || other.has_two_that_disagree();
   had_frames = had_frames || other.had_frames;
   if (!fed) fed = other.fed;
   era = std::max(era, other.era);
   basis = std::max(basis, other.basis);
   epoch = std::max(epoch, other.epoch);
+}
+
+// Hosts that ask different servers are compared roughly: two readable spans that both hold the time
+// are no further apart than this.
+bool Watch::has_two_that_disagree() const {
+  return readers.size() == 2 && readers[0].era == readers[1].era &&
+         (readers_disagree ||
+          std::chrono::abs(readers[0].time - readers[1].time) - 2 * readers[0].era.refuse > lag);
 }
 
 std::optional<std::string> Watch::objection(Word word) const {
@@ -43,11 +60,7 @@ std::optional<std::string> Watch::objection(Word word) const {
   if (word == Word::hosts_right && listened && readers.empty()) {
     return "no host that can be reached has a readable span; see `spanclock status`";
   }
-  // Hosts that ask different servers are compared more roughly: two readable spans that both hold
-  // the time are no further apart than this.
-  if (word == Word::hosts_right && readers.size() == 2 && readers[0].era == readers[1].era &&
-      (readers_disagree ||
-       std::chrono::abs(readers[0].time - readers[1].time) > 2 * readers[0].era.refuse)) {
+  if (word == Word::hosts_right && has_two_that_disagree()) {
     return fmt::format(
         "the hosts at {} and {} disagree; compare `spanclock now` on them, and reboot the one that "
         "is wrong",
@@ -76,22 +89,33 @@ bool Watcher::is_ahead(const Reader& one, const Reader& other) {
          ceiling.at(std::max(one.bounds->received, ceiling.as_of), one.said.era.rates()).latest;
 }
 
-void Watcher::hear_reader(const HostTime& said, const std::optional<HostBounds>& bounds,
-                          LocalTime now) {
-  const auto same = [&](const Reader& old) { return old.said.is_of_host(said); };
-  // A request that is late or replayed shows too early a time, as if its host disagreed.
-  const auto known = std::ranges::find_if(readers_, same);
-  if (known != readers_.end() && now - known->at < window_ && known->said.era == said.era &&
-      said.time + said.era.refuse / 2 < known->said.time + (now - known->at))
-    return;
+void Watcher::hear_reader(const HostClaim& claim, AwakeTime now) {
+  Reader reader{.heard = now,
+                .said = {claim.from, claim.era, claim.span.center(), claim.clock},
+                .received = claim.received};
+  if (claim.bounds && WallEstimate::dated(claim.bounds->latest.time_since_epoch())) {
+    const HostBounds& bounds = reader.bounds.emplace(*claim.bounds);
+    const ClusterTime ceiling = bounds.latest + (bounds.received - bounds.replied);
+    reader.lag = std::clamp(ceiling - claim.span.latest, 0ns, kLongestElapsed);
+  }
+  const auto same = [&](const Reader& old) { return old.said.is_of_host(reader.said); };
+  // A request that is late or replayed shows too early a time, but still shows that its host reads.
+  if (const auto known = std::ranges::find_if(readers_, same); known != readers_.end()) {
+    const Age age = Age::between(known->received, known->received, claim.received);
+    if (age.most < window_ && known->said.era == claim.era &&
+        reader.said.time + claim.era.refuse / 2 < known->said.time + age.least) {
+      reader = *known;
+      reader.heard = now;
+    }
+  }
   std::erase_if(readers_, same);
   if (readers_.size() == kEnoughHosts) readers_.erase(readers_.begin());
-  readers_.push_back({said, now, bounds});
+  readers_.push_back(reader);
 }
 
 // A search counts as over once its host says so, or has been silent for longer than an agent can
 // be.
-void Watcher::hear_search(OscillatorId host, bool searching, LocalTime now) {
+void Watcher::hear_search(OscillatorId host, bool searching, AwakeTime now) {
   std::erase_if(searches_, [&](const Search& old) { return old.host == host || old.until <= now; });
   if (!searching) return;
   if (searches_.size() < kMostSearches) {
@@ -101,7 +125,7 @@ void Watcher::hear_search(OscillatorId host, bool searching, LocalTime now) {
   }
 }
 
-void Watcher::hear(const HostClaim& claim, LocalTime now) {
+void Watcher::hear(const HostClaim& claim, AwakeTime now) {
   has_witness_ |= claim.live || (claim.clock != 0 && claim.searching == 0ns);
   if (claim.era.id == 0 || claim.era.id > kLargestCounter ||
       !WallEstimate{claim.era, claim.span}.valid() ||
@@ -111,12 +135,8 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
   // `searching` is two of this host's own polls, which may be longer than the cluster's.
   const Duration searching = std::min(claim.searching, kLongestSearchRound);
   if (claim.live) window_ = std::max(window_, searching);
-  if (claim.live && (claim.span.half_width() <= claim.era.refuse || claim.reads_in_a_scope)) {
-    const HostTime said{
-        .from = claim.from, .era = claim.era, .time = claim.span.center(), .clock = claim.clock};
-    const bool dated = claim.bounds && WallEstimate::dated(claim.bounds->latest.time_since_epoch());
-    hear_reader(said, dated ? claim.bounds : std::nullopt, now);
-  }
+  if (claim.live && (claim.span.half_width() <= claim.era.refuse || claim.reads_in_a_scope))
+    hear_reader(claim, now);
   if (claim.live && claim.ahead && claim.basis > live_basis_ &&
       claim.span.earliest < claim.basis + window_) {
     // In the first seconds a host may merely have had the last frames before the stall, which this
@@ -137,16 +157,19 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
   basis_ = std::max(basis_, claim.basis);
 }
 
-Watch Watcher::watch(LocalTime now) const {
+Watch Watcher::watch(AwakeTime now, const Instant& instant) const {
   const bool searched = searches_.empty() || now >= searches_.back().until;
   Watch watch{.listened = searched && now >= listens_until_, .era = era_, .basis = basis_};
   if (now < fed_until_) watch.fed = fed_;
   std::vector<const Reader*> current;
   for (const Reader& reader : readers_) {
+    if (now - reader.heard >= window_) continue;
+    const Age age = Age::between(reader.received, reader.received, instant);
     HostTime aged = reader.said;
-    aged.time += now - reader.at;
-    if (now - reader.at >= window_ || !aged.valid()) continue;
+    aged.time += age.least;
+    if (!aged.valid()) continue;
     watch.readers.push_back(aged);
+    watch.lag = std::max(watch.lag, reader.lag + (age.most - age.least));
     current.push_back(&reader);
   }
   watch.readers_disagree = current.size() == 2 && (is_ahead(*current[0], *current[1]) ||

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "common/time/awake_time.h"
+#include "common/time/oscillator.h"
 #include "common/wire/address.h"
 #include "common/wire/later.h"
 #include "protocol/cluster/roster.h"
@@ -25,6 +27,15 @@ static_assert(kLongestSilence + kLongestFirstRetry < kHostsReturnIn);
 inline constexpr Duration kLongestSearchRound = 2min;
 // Servers also listen for two of the longest polls that they know of.
 inline Duration hosts_return_in(Duration poll) { return std::max(kHostsReturnIn, 2 * poll); }
+
+// How long ago something happened, by this server's counter.
+struct Age {
+  Duration least{};
+  Duration most = kLongestElapsed;
+
+  // It happened between `from` and `until`. Nothing is known of an instant of another counter.
+  static Age between(const std::optional<Instant>& from, const Instant& until, const Instant& now);
+};
 
 // One exchange with a host bounds its time from both sides, however long the packets took.
 struct HostBounds {
@@ -49,6 +60,7 @@ struct HostClaim {
   std::optional<HostBounds> bounds;
   Duration wall{};  // these two as in HostRequest
   LastEra last_era;
+  Instant received;
 };
 
 // The middle of a host's span, aged to the present.
@@ -77,9 +89,13 @@ struct Watch {
   // Only an `Ack` carries these two.
   bool readers_disagree = false;  // a server has heard just two, which can't both be right
   bool had_frames = false;        // as in `OutageMonitor`
+  // Packets take time, so each reader may be up to this much further on. It travels beside this.
+  Duration lag{};
 
   // `other` was taken `age` ago, and its readers' times have run on since.
-  void add(const Watch& other, Duration age);
+  void add(const Watch& other, const Age& age);
+  // Whether there are just two readers, which can't both be right.
+  bool has_two_that_disagree() const;
   // What contradicts the word, and what to do instead. Going on without the silent servers is
   // Word::none, and every other word includes that.
   std::optional<std::string> objection(Word word) const;
@@ -96,43 +112,45 @@ class Watcher {
  public:
   // `period`: the longer of the slowest poll and the time between frames, since a host shows a
   // steerer elsewhere only by two frames. `new_cluster`: no host can have backed off from it yet.
-  Watcher(LocalTime now, Duration period, bool new_cluster)
+  Watcher(AwakeTime now, Duration period, bool new_cluster)
       : began_(now),
         window_(hosts_return_in(period)),
         listens_until_(now + (new_cluster ? 0ns : window_)) {}
 
-  void hear(const HostClaim& claim, LocalTime now);
+  void hear(const HostClaim& claim, AwakeTime now);
   // What the hosts showed before a pause says nothing of the present.
-  void listen_again(LocalTime now) { listens_until_ = std::max(listens_until_, now + window_); }
+  void listen_again(AwakeTime now) { listens_until_ = std::max(listens_until_, now + window_); }
   // Whether a host has come that would have shown any frames from elsewhere.
   bool has_witness() const { return has_witness_; }
   void on_peers_witness() { has_witness_ = true; }
-  Watch watch(LocalTime now) const;
+  Watch watch(AwakeTime now, const Instant& instant) const;
 
  private:
   struct Reader {
+    AwakeTime heard;  // its last request; the rest may be of an earlier one
     HostTime said;
-    LocalTime at;
+    Instant received;
+    Duration lag{};  // as in `Watch`
     std::optional<HostBounds> bounds;
   };
 
   struct Search {
     OscillatorId host = 0;
-    LocalTime until;
+    AwakeTime until;
   };
 
-  void hear_search(OscillatorId host, bool searching, LocalTime now);
+  void hear_search(OscillatorId host, bool searching, AwakeTime now);
   static bool is_ahead(const Reader& one, const Reader& other);
-  void hear_reader(const HostTime& said, const std::optional<HostBounds>& bounds, LocalTime now);
+  void hear_reader(const HostClaim& claim, AwakeTime now);
 
-  LocalTime began_;
+  AwakeTime began_;
   Duration window_;  // in which every host in reach is heard
-  LocalTime listens_until_;
+  AwakeTime listens_until_;
   std::vector<Reader> readers_;   // the latest, at different addresses
   std::vector<Search> searches_;  // of hosts that still look for frames elsewhere, the latest last
   bool has_witness_ = false;
   Address fed_;
-  LocalTime fed_until_ = LocalTime::min();
+  AwakeTime fed_until_ = AwakeTime::min();
   uint64_t era_ = 0;
   ClusterTime basis_;
   ClusterTime live_basis_;  // a frame stays news until a request that is no replay has shown it

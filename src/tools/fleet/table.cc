@@ -79,6 +79,12 @@ bool HostTable::Entry::note_run(const Sighting& sighting, Duration now) {
   return true;
 }
 
+void HostTable::on_pause(Duration length, Duration now) {
+  paused_ += length;
+  woke_ = now;
+  if (length > kCardPeriod) listens_from_ = now + kCardsReturnIn;
+}
+
 void HostTable::add(Sighting sighting, Duration now) {
   const uint64_t id = sighting.card.id;
   if (sighting.card.leaving) {
@@ -100,6 +106,7 @@ void HostTable::add(Sighting sighting, Duration now) {
   slowest_poll_ = std::max<Duration>(slowest_poll_, sighting.card.poll_ms * 1ms);
   entry.last = std::move(sighting);
   entry.heard = now;
+  entry.silent_since = awake_at(now);
 }
 
 void HostTable::sort_ids() {
@@ -121,7 +128,7 @@ void HostTable::drop_lingering_ids() {
 bool HostTable::has_expired(const Entry& entry, Duration now) const {
   // A goodbye outlasts the silence at a server that missed it, and heard a card just as late.
   const Duration longer = entry.last.card.leaving ? kCardPeriod : 0ns;
-  return silent(entry.last.card, now - entry.heard - expiry_ - longer);
+  return silent(entry.last.card, silence_of(entry, now) - expiry_ - longer);
 }
 
 HostTable::Entry* HostTable::find(uint64_t id, Duration now) {
@@ -135,7 +142,7 @@ HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
   Troubles& troubles = verdict.troubles;
   troubles.add(Trouble::duplicate, entry.duplicate);
   if (card.leaving) return verdict;
-  if (silent(card, verdict.age)) {
+  if (silent(card, silence_of(entry, now))) {
     troubles.add(Trouble::silent);
     return verdict;
   }
@@ -259,7 +266,7 @@ void HostTable::measure(Duration now) {
     // A host with none to spare sends its cards here without a break.
     if (last.card.missed != 0 && now - entry.heard <= kCardPeriod + last.card.poll_ms * 1ms)
       missing = id;
-    if (silent(last.card, now - entry.heard)) continue;
+    if (silent(last.card, silence_of(entry, now))) continue;
     add_rate(last.rate, rates);
     if (!last.half_width || overdue(last.card, now - entry.heard)) continue;
     const Duration width = std::clamp<Duration>(*last.half_width, 0s, 1h);

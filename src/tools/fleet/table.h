@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "common/time/awake_time.h"
 #include "common/wire/keys.h"
 #include "tools/fleet/messages.h"
 
@@ -16,6 +17,8 @@ namespace sc {
 inline constexpr size_t kMostHosts = size_t{1} << 20;
 // Or three of its polls and a card's period, if that is longer.
 inline constexpr Duration kSilentAfter = 20s;
+// A host that is in sync with this server has sent it a card after so long.
+inline constexpr Duration kCardsReturnIn = kCardPeriod + 1s;
 
 class HostTable {
  public:
@@ -28,6 +31,9 @@ class HostTable {
     listens_from_ = listens_from;
     salt_ = salt;
   }
+  // Nobody has listened for `length`, up to `now`. That is no host's silence. If any host may have
+  // gone unheard, the listening starts again.
+  void on_pause(Duration length, Duration now);
   void set_keys(ServerKeys keys) { keys_ = std::move(keys); }
   // How long a host stays listed once it has fallen silent, or would have but for its goodbye.
   void set_expiry(Duration expiry) { expiry_ = expiry; }
@@ -58,6 +64,7 @@ class HostTable {
   struct Entry {
     Sighting last;
     Duration heard{};
+    AwakeTime silent_since;  // the same instant
     std::array<Run, 2> runs;
     bool duplicate = false;
 
@@ -65,6 +72,10 @@ class HostTable {
     bool note_run(const Sighting& sighting, Duration now);
   };
 
+  AwakeTime awake_at(Duration now) const { return AwakeTime{std::max(now, woke_) - paused_}; }
+  Duration silence_of(const Entry& entry, Duration now) const {
+    return awake_at(now) - entry.silent_since;
+  }
   void sort_ids();
   void drop_lingering_ids();
   bool has_expired(const Entry& entry, Duration now) const;
@@ -93,6 +104,8 @@ class HostTable {
   Duration slowest_expired_poll_{};
   Duration expiry_ = kLargestDuration;
   Duration listens_from_{};
+  Duration paused_{};                  // in all
+  Duration woke_ = -kLargestDuration;  // from the last pause
   uint64_t salt_ = 0;
 };
 
