@@ -6,6 +6,7 @@ import "C"
 
 import (
 	"context"
+	"runtime"
 	"strings"
 	"time"
 	"unsafe"
@@ -25,25 +26,34 @@ func OpenFake(t Time, halfWidth time.Duration) (*FakeClock, error) {
 }
 
 // Set moves it to t, which may be earlier.
-func (f *FakeClock) Set(t Time) error { return toError(C.spanclock_fake_set(f.handle, C.int64_t(t))) }
+func (f *FakeClock) Set(t Time) error {
+	defer runtime.KeepAlive(f.Clock)
+	return toError(C.spanclock_fake_set(f.open(), C.int64_t(t)))
+}
 
 // Advance moves it forward.
 func (f *FakeClock) Advance(by time.Duration) error {
-	return toError(C.spanclock_fake_advance(f.handle, C.int64_t(by)))
+	defer runtime.KeepAlive(f.Clock)
+	return toError(C.spanclock_fake_advance(f.open(), C.int64_t(by)))
 }
 
 // Widen sets the half-width, so it narrows too.
 func (f *FakeClock) Widen(halfWidth time.Duration) error {
-	return toError(C.spanclock_fake_widen(f.handle, C.int64_t(halfWidth)))
+	defer runtime.KeepAlive(f.Clock)
+	return toError(C.spanclock_fake_widen(f.open(), C.int64_t(halfWidth)))
 }
 
 // Refuse makes reads give err, until that is 0.
 func (f *FakeClock) Refuse(err Error) error {
-	return toError(C.spanclock_fake_refuse(f.handle, C.int(err)))
+	defer runtime.KeepAlive(f.Clock)
+	return toError(C.spanclock_fake_refuse(f.open(), C.int(err)))
 }
 
 // BeginEra changes the timescale, and leaves the time as it is.
-func (f *FakeClock) BeginEra() error { return toError(C.spanclock_fake_begin_era(f.handle)) }
+func (f *FakeClock) BeginEra() error {
+	defer runtime.KeepAlive(f.Clock)
+	return toError(C.spanclock_fake_begin_era(f.open()))
+}
 
 // AddScope gives the same host's clock in a region or a site, whose time is offset ahead of the
 // cluster's. Close it too.
@@ -54,7 +64,8 @@ func (f *FakeClock) AddScope(scope Scope, name string, offset, halfWidth time.Du
 	text := C.CString(name)
 	defer C.free(unsafe.Pointer(text))
 	clock := &Clock{fake: true}
-	code := C.spanclock_fake_add_scope(f.handle, C.int(scope), text, C.int64_t(offset), C.int64_t(halfWidth), &clock.handle)
+	code := C.spanclock_fake_add_scope(f.open(), C.int(scope), text, C.int64_t(offset), C.int64_t(halfWidth), &clock.handle)
+	runtime.KeepAlive(f.Clock)
 	if err := toError(code); err != nil {
 		return nil, err
 	}
@@ -66,7 +77,7 @@ func (c *Clock) waitOnFake(ctx context.Context, t Time) error {
 	for l := &c.waits.lanes[0]; ; {
 		err := error(ErrClosed)
 		l.Lock()
-		if c.handle != nil {
+		if !c.closed.Load() {
 			err = toError(C.spanclock_wait_past(c.handle, C.int64_t(t), 0))
 		}
 		l.Unlock()

@@ -13,7 +13,10 @@ static drawn draw(uintptr_t clock, int64_t after_ns) {
 */
 import "C"
 
-import "unsafe"
+import (
+	"runtime"
+	"unsafe"
+)
 
 // An ID is a unique stamp. IDs, their texts and their UUIDs all sort alike. In JSON it is text.
 type ID struct {
@@ -93,6 +96,7 @@ func (s *Sequence) Next() (ID, error) {
 // NextSpan also gives the span that was read for the ID. Only spans prove which event came first.
 func (s *Sequence) NextSpan() (ID, Span, error) {
 	drawn := C.draw(s.clock.number(), C.int64_t(s.last))
+	runtime.KeepAlive(s.clock)
 	if err := toError(drawn.error); err != nil {
 		return ID{}, Span{}, err
 	}
@@ -106,7 +110,8 @@ func (s *Sequence) Fill(ids []ID) error {
 		return nil
 	}
 	first := (*C.spanclock_id)(unsafe.Pointer(&ids[0]))
-	err := toError(C.spanclock_next_ids_after(s.clock.handle, C.int64_t(s.last), first, C.uint64_t(len(ids))))
+	err := toError(C.spanclock_next_ids_after(s.clock.open(), C.int64_t(s.last), first, C.uint64_t(len(ids))))
+	runtime.KeepAlive(s.clock)
 	if err == nil {
 		s.last = ids[0].Time
 	}

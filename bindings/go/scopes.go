@@ -19,6 +19,8 @@ static all_readings read_all(uintptr_t clock) {
 */
 import "C"
 
+import "runtime"
+
 // A Scope is a kind of set of sites with a timescale of its own.
 type Scope int
 
@@ -65,6 +67,7 @@ func toReading(reading C.spanclock_reading) Reading {
 // Read is as Now, with the span's timescale.
 func (c *Clock) Read() (Reading, error) {
 	read := C.read_one(c.number())
+	runtime.KeepAlive(c)
 	return toReading(read.one), toError(read.error)
 }
 
@@ -76,6 +79,7 @@ func (c *Clock) ReadAll() ([]Reading, error) {
 
 func (c *Clock) appendAll(readings []Reading) ([]Reading, error) {
 	read := C.read_all(c.number())
+	runtime.KeepAlive(c)
 	if err := toError(read.error); err != nil {
 		return nil, err
 	}
@@ -90,6 +94,7 @@ func (c *Clock) appendAll(readings []Reading) ([]Reading, error) {
 // ScopeName gives the name of this host's site or region.
 func (c *Clock) ScopeName(scope Scope) (string, error) {
 	var name [C.SPANCLOCK_NAME_SIZE]C.char
-	err := toError(C.spanclock_scope_name(c.handle, C.int(scope), &name[0]))
+	err := toError(C.spanclock_scope_name(c.open(), C.int(scope), &name[0]))
+	runtime.KeepAlive(c)
 	return C.GoString(&name[0]), err
 }

@@ -29,8 +29,9 @@ static remainder_of_wait until_past(uintptr_t clock, int64_t time_ns) {
 import "C"
 
 import (
-	"fmt"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unsafe"
 )
@@ -111,7 +112,8 @@ func toPath(path string) *C.char {
 
 // A Clock reads the local agent's page. Any number of goroutines may share one.
 type Clock struct {
-	handle *C.spanclock
+	handle *C.spanclock // use it through open
+	closed atomic.Bool
 	waits  waits
 	fake   bool
 }
@@ -135,14 +137,24 @@ func OpenScope(page, scope string) (*Clock, error) {
 	return clock, nil
 }
 
-// Close ends waits with ErrClosed, and must not run beside any other call. Later calls give
-// ErrArgument.
+// Close ends waits with ErrClosed, and is safe beside other calls. Later calls give ErrArgument.
 func (c *Clock) Close() error {
-	C.spanclock_close(c.endWaits())
+	// Counting the calls under way would slow each read, so the collector finds when they have ended.
+	if c.endWaits() {
+		runtime.SetFinalizer(c, func(c *Clock) { C.spanclock_close(c.handle) })
+	}
 	return nil
 }
 
-func (c *Clock) number() C.uintptr_t { return C.uintptr_t(uintptr(unsafe.Pointer(c.handle))) }
+// open gives the handle, or nil once it is closed. Keep c alive for as long as that is in use.
+func (c *Clock) open() *C.spanclock {
+	if c.closed.Load() {
+		return nil
+	}
+	return c.handle
+}
+
+func (c *Clock) number() C.uintptr_t { return C.uintptr_t(uintptr(unsafe.Pointer(c.open()))) }
 
 // Now takes no lock, and never waits for the agent.
 func (c *Clock) Now() (Span, error) { return c.read(false) }
@@ -152,91 +164,28 @@ func (c *Clock) NowMonotonic() (Span, error) { return c.read(true) }
 
 func (c *Clock) read(monotonic bool) (Span, error) {
 	read := C.take(c.number(), C._Bool(monotonic))
+	runtime.KeepAlive(c)
 	return toSpan(read.span), toError(read.error)
 }
 
 // UntilPast gives zero if t is certainly past, or else how long to sleep before asking again.
 func (c *Clock) UntilPast(t Time) (time.Duration, error) {
 	left := C.until_past(c.number(), C.int64_t(t))
+	runtime.KeepAlive(c)
 	return time.Duration(left.ns), toError(left.error)
 }
 
 // SetLimit makes this clock refuse past a half-width, as well as past the cluster's limit.
 func (c *Clock) SetLimit(halfWidth time.Duration) error {
-	return toError(C.spanclock_set_limit(c.handle, C.int64_t(halfWidth)))
+	defer runtime.KeepAlive(c)
+	return toError(C.spanclock_set_limit(c.open(), C.int64_t(halfWidth)))
 }
 
 // Doubtful gives the latest window in which this host's reads may have been wrong, and how many
 // such windows there have been.
 func (c *Clock) Doubtful() (window Span, count uint64, err error) {
 	var doubt C.spanclock_doubt
-	err = toError(C.spanclock_doubtful(c.handle, &doubt))
+	err = toError(C.spanclock_doubtful(c.open(), &doubt))
+	runtime.KeepAlive(c)
 	return toSpan(doubt.window), uint64(doubt.count), err
-}
-
-// A RemoteClock asks the servers at every read, and so needs no agent and trusts no local clock.
-// Any number of goroutines may share one.
-type RemoteClock struct{ handle *C.spanclock_remote }
-
-// OpenRemote takes an agent's configuration file, or "" for the environment, or else
-// /etc/spanclock/agent.toml.
-func OpenRemote(config string) (*RemoteClock, error) { return OpenRemoteScope(config, "cluster") }
-
-// OpenRemoteScope takes a scope as OpenScope does.
-func OpenRemoteScope(config, scope string) (*RemoteClock, error) {
-	if strings.Contains(config+scope, "\x00") {
-		return nil, ErrArgument
-	}
-	path, name := toPath(config), C.CString(scope)
-	defer C.free(unsafe.Pointer(path))
-	defer C.free(unsafe.Pointer(name))
-	remote := &RemoteClock{}
-	var reason [512]C.char
-	err := toError(C.spanclock_remote_open_scope(path, name, &remote.handle, &reason[0], C.uint64_t(len(reason))))
-	if err == ErrConfig {
-		return nil, fmt.Errorf("%w: %s", err, C.GoString(&reason[0]))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return remote, nil
-}
-
-// Now takes a round trip to the servers, and gives ErrTimeout if they don't answer in time.
-func (r *RemoteClock) Now(timeout time.Duration) (Span, error) {
-	reading, err := r.Read(timeout)
-	return reading.Span, err
-}
-
-// Read is as Now, with the span's timescale.
-func (r *RemoteClock) Read(timeout time.Duration) (Reading, error) {
-	var reading C.spanclock_reading
-	err := toError(C.spanclock_remote_read(r.handle, toTimeout(timeout), &reading))
-	return toReading(reading), err
-}
-
-// NextID stamps an event, above this clock's earlier IDs in any goroutine.
-func (r *RemoteClock) NextID(timeout time.Duration) (ID, error) {
-	token, err := r.NextToken(timeout)
-	return token.ID, err
-}
-
-// WaitPast is commit wait: it returns once t is certainly past, or gives ErrTimeout.
-func (r *RemoteClock) WaitPast(t Time, timeout time.Duration) error {
-	return toError(C.spanclock_remote_wait_past(r.handle, C.int64_t(t), toTimeout(timeout)))
-}
-
-// toTimeout takes a negative one to have run out.
-func toTimeout(timeout time.Duration) C.int64_t {
-	if timeout < 0 {
-		return 0
-	}
-	return C.int64_t(timeout)
-}
-
-// Close must not run beside another call. Later calls give ErrArgument.
-func (r *RemoteClock) Close() error {
-	C.spanclock_remote_close(r.handle)
-	r.handle = nil
-	return nil
 }

@@ -29,6 +29,7 @@ import "C"
 
 import (
 	"bytes"
+	"runtime"
 	"strings"
 	"time"
 	"unsafe"
@@ -60,6 +61,7 @@ func (s *Sequence) NextTokenAfter(after string) (Token, error) { return s.nextTo
 
 func (s *Sequence) nextToken(follows bool, after string) (Token, error) {
 	token, err := toToken(C.next_token(s.clock.number(), C._Bool(follows), toTokenText(after), C.int64_t(s.last)))
+	runtime.KeepAlive(s.clock)
 	if err == nil {
 		s.last = token.ID.Time
 	}
@@ -68,12 +70,18 @@ func (s *Sequence) nextToken(follows bool, after string) (Token, error) {
 
 // NextToken is as NextID, with the ID's token.
 func (r *RemoteClock) NextToken(timeout time.Duration) (Token, error) {
-	return toToken(C.remote_token(r.handle, false, C.token_text{}, toTimeout(timeout)))
+	return r.nextToken(false, "", timeout)
 }
 
 // NextTokenAfter is the same, and above the token after, which must be of the clock's scope.
 func (r *RemoteClock) NextTokenAfter(after string, timeout time.Duration) (Token, error) {
-	return toToken(C.remote_token(r.handle, true, toTokenText(after), toTimeout(timeout)))
+	return r.nextToken(true, after, timeout)
+}
+
+func (r *RemoteClock) nextToken(follows bool, after string, timeout time.Duration) (Token, error) {
+	return ask(r, timeout, func(slice C.int64_t) (Token, error) {
+		return toToken(C.remote_token(r.handle, C._Bool(follows), toTokenText(after), slice))
+	})
 }
 
 func toToken(next C.stamped) (Token, error) {
@@ -87,5 +95,6 @@ func toToken(next C.stamped) (Token, error) {
 // Convert gives bounds on this scope's time, at the instant of a token from any of the host's scopes.
 func (c *Clock) Convert(token string) (Span, error) {
 	result := C.convert(c.number(), toTokenText(token))
+	runtime.KeepAlive(c)
 	return toSpan(result.bounds), toError(result.error)
 }

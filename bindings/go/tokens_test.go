@@ -2,6 +2,7 @@ package spanclock
 
 import (
 	"os"
+	"runtime"
 	"testing"
 	"time"
 )
@@ -25,4 +26,27 @@ func TestRemoteIDsAndWaitsKeepOrderWithLocalOnes(t *testing.T) {
 	if err := remote.WaitPast(1<<62, 10*time.Millisecond); err != ErrTimeout {
 		t.Errorf("an endless wait gives %v", err)
 	}
+}
+
+func TestCloseEndsARemoteWaitAndIsSafeBesideAnyCall(t *testing.T) {
+	clock, remote := must(Open("")), must(OpenRemote(os.Getenv("AGENT_CONFIG")))
+	ended := make(chan error)
+	go func() { ended <- remote.WaitPast(1<<62, time.Hour) }()
+	go func() {
+		for ids := clock.NewSequence(); ; {
+			if _, err := ids.Next(); err != nil {
+				ended <- err
+				return
+			}
+		}
+	}()
+	time.Sleep(100 * time.Millisecond)
+	remote.Close()
+	// A goroutine that has yet to run makes a later call.
+	if err := <-ended; err != ErrClosed && err != ErrArgument {
+		t.Errorf("the wait gives %v", err)
+	}
+	clock.Close()
+	runtime.GC()
+	expectError(t, <-ended, ErrArgument)
 }

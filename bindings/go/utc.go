@@ -13,7 +13,10 @@ static utc_reading take_utc(uintptr_t clock) {
 */
 import "C"
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // A UTC contains UTC. It is no stamp, and proves no order.
 type UTC struct {
@@ -34,15 +37,15 @@ func toUTC(utc C.spanclock_utc, code C.int) (UTC, error) {
 // NowUTC gives ErrNoUTC unless most of the cluster's references have lately agreed.
 func (c *Clock) NowUTC() (UTC, error) {
 	read := C.take_utc(c.number())
+	runtime.KeepAlive(c)
 	return toUTC(read.utc, read.error)
 }
 
 // NowUTC is as Now, for UTC.
 func (r *RemoteClock) NowUTC(timeout time.Duration) (UTC, error) {
-	if timeout < 0 {
-		timeout = 0
-	}
-	var utc C.spanclock_utc
-	code := C.spanclock_remote_now_utc(r.handle, C.int64_t(timeout), &utc)
-	return toUTC(utc, code)
+	return ask(r, timeout, func(slice C.int64_t) (UTC, error) {
+		var utc C.spanclock_utc
+		code := C.spanclock_remote_now_utc(r.handle, slice, &utc)
+		return toUTC(utc, code)
+	})
 }

@@ -140,7 +140,7 @@ func (c *Clock) join(t Time) (*group, C.uint64_t, error) {
 	l := &c.waits.lanes[own.(Time)]
 	l.Lock()
 	defer l.Unlock()
-	if c.handle == nil {
+	if c.closed.Load() {
 		return nil, 0, ErrArgument
 	}
 	if l.groups == nil {
@@ -269,16 +269,19 @@ func (w *waits) failAll(err error, failuresBefore uint64) {
 	}
 }
 
-// endWaits fails those that are left, and takes the handle away from any that come later.
-func (c *Clock) endWaits() *C.spanclock {
+// endWaits fails those that are left, and takes the handle away from any calls that come later. It
+// reports false if the clock was closed already.
+func (c *Clock) endWaits() bool {
 	w := &c.waits
 	unlock := w.lockAll()
-	handle := c.handle
-	c.handle = nil
+	wasClosed := c.closed.Swap(true)
 	unlock()
+	if wasClosed {
+		return false
+	}
 	C.spanclock_queue_shutdown(w.queue)
 	w.releasing.Wait()
 	C.spanclock_queue_close(w.queue)
 	w.queue = nil
-	return handle
+	return true
 }

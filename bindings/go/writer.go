@@ -16,7 +16,7 @@ type Writer struct {
 	// This follows the library's writer.cc, which has the argument. It is in Go because a second
 	// call into C would double the cost of an ID.
 	clock  *Clock
-	closed bool
+	closed atomic.Bool
 	floor  atomic.Int64
 	// By ID.Unique, which each thread keeps for a while.
 	lanes [laneCount]inFlight
@@ -79,7 +79,7 @@ func (f *inFlight) remove(id ID) bool {
 
 // NewWriter opens one. Once it or the clock is closed, its calls give ErrArgument.
 func (c *Clock) NewWriter() (*Writer, error) {
-	if c.handle == nil {
+	if c.closed.Load() {
 		return nil, ErrArgument
 	}
 	w := &Writer{clock: c}
@@ -87,7 +87,7 @@ func (c *Clock) NewWriter() (*Writer, error) {
 	return w, nil
 }
 
-func (w *Writer) isClosed() bool { return w.closed || w.clock.handle == nil }
+func (w *Writer) isClosed() bool { return w.closed.Load() || w.clock.closed.Load() }
 
 // Begin gives an ID that holds the watermark back until it is ended, and its span. A goroutine's
 // IDs rise if it passes the Time of its last as after, which may otherwise be 0.
@@ -153,8 +153,8 @@ func (w *Writer) Watermark() (Time, error) {
 	return mark, nil
 }
 
-// Close must not run beside another call.
+// Close is safe beside other calls.
 func (w *Writer) Close() error {
-	w.closed = true
+	w.closed.Store(true)
 	return nil
 }

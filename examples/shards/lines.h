@@ -2,7 +2,10 @@
 
 // Lines of text over TCP.
 
+#include <poll.h>
+
 #include <array>
+#include <functional>
 #include <string>
 
 #include "../tcp.h"
@@ -44,11 +47,16 @@ class Lines {
       line.erase(0, checked(::send(fd_, line.data(), line.size(), MSG_NOSIGNAL), "send"));
   }
 
-  // It throws once the other end has closed.
-  std::string receive() {
+  void throw_if_closed() const {
+    if (has(POLLRDHUP, 0)) throw std::runtime_error("the other end has closed");
+  }
+
+  // It throws once the other end has closed. It calls `each_second` while it waits.
+  std::string receive(const std::function<void()>& each_second = [] {}) {
     std::array<char, 4096> some{};
     while (unread_.find('\n') == std::string::npos) {
       if (unread_.size() > some.size()) throw std::runtime_error("a line is too long");
+      while (!has(POLLIN, 1000)) each_second();
       const int size = checked(read(fd_, some.data(), some.size()), "read");
       if (size == 0) throw std::runtime_error("the other end has closed");
       unread_.append(some.data(), size);
@@ -59,6 +67,11 @@ class Lines {
   }
 
  private:
+  bool has(int16_t event, int timeout_ms) const {
+    pollfd entry{.fd = fd_, .events = event};
+    return poll(&entry, 1, timeout_ms) > 0;
+  }
+
   int fd_;
   std::string unread_;
 };

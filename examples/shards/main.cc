@@ -1,21 +1,54 @@
 // One shard of a ledger that spans regions. See ../README.md.
 
+#include <sys/resource.h>
+
+#include <atomic>
 #include <iostream>
+#include <memory>
 #include <thread>
 
 #include "session.h"
 
 namespace {
 
-void serve(int fd, shards::Shard& shard, const std::string& name,
-           const shards::Addresses& addresses) {
-  shards::Lines client(fd);
-  shards::Session session(shard, name, addresses);
+std::atomic<size_t> connections = 0;
+
+// Each takes a thread, a descriptor, and one more for each shard. None may run short halfway.
+size_t most_connections(size_t shards) {
+  constexpr rlim_t kMostFiles = 16384;
+  constexpr rlim_t kSpareFiles = 16;
+  rlimit files{};
+  shards::checked(getrlimit(RLIMIT_NOFILE, &files), "getrlimit");
+  return (std::clamp(files.rlim_cur, kSpareFiles, kMostFiles) - kSpareFiles) / (1 + shards);
+}
+
+void converse(shards::Lines& client, shards::Session session) {
   try {
     while (true) client.send(session.answer(client.receive()));
   } catch (const std::exception&) {  // the other end has gone
     session.settle();
   }
+}
+
+// The accounts are only in memory, so no failure of one connection may end the process.
+void admit(int listener, size_t most, shards::Shard& shard, const std::string& name,
+           const shards::Addresses& addresses) try {
+  auto client = std::make_unique<shards::Lines>(
+      shards::checked(accept(listener, nullptr, nullptr), "accept"));
+  if (connections >= most) {
+    client->send("error: too many connections");
+    return;
+  }
+  shards::Session session(shard, name, addresses, *client);
+  std::thread([client = std::move(client), session = std::move(session)]() mutable {
+    converse(*client, std::move(session));
+    client.reset();
+    --connections;
+  }).detach();
+  ++connections;
+} catch (const std::exception& error) {
+  std::cerr << "shard: a connection is dropped: " << error.what() << '\n';
+  std::this_thread::sleep_for(std::chrono::milliseconds(10));
 }
 
 }  // namespace
@@ -36,11 +69,9 @@ int main(int argc, char** argv) try {
   static auto& shard =
       *new shards::Shard(*new spanclk::Clock, *new spanclk::Clock(nullptr, words[1].c_str()));
   const int listener = tcp::listen_at(addresses.at(words[0]));
+  const size_t most = most_connections(addresses.size());
   std::cerr << "ready\n";
-  while (true) {
-    const int client = shards::checked(accept(listener, nullptr, nullptr), "accept");
-    std::thread(serve, client, std::ref(shard), words[0], addresses).detach();
-  }
+  while (true) admit(listener, most, shard, words[0], addresses);
 } catch (const std::exception& error) {
   std::cerr << "shard: " << error.what() << '\n';
   return 1;

@@ -18,8 +18,12 @@ using Words = std::vector<std::string>;
 
 class Session {
  public:
-  Session(Shard& shard, std::string name, Addresses addresses)
-      : shard_(&shard), name_(std::move(name)), addresses_(std::move(addresses)) {}
+  // `peer` must outlive it.
+  Session(Shard& shard, std::string name, Addresses addresses, const Lines& peer)
+      : shard_(&shard),
+        name_(std::move(name)),
+        addresses_(std::move(addresses)),
+        give_up_if_left_([&peer] { peer.throw_if_closed(); }) {}
 
   std::string answer(const std::string& line) try {
     std::istringstream in(line);
@@ -33,17 +37,17 @@ class Session {
     if (verb == "read" && !words.empty()) return read(words);
     // From coordinators.
     if (verb == "lock" && words.size() == 1 && !held_.contains(words[0]))
-      return text(held_.emplace(words[0], shard_->lock(words[0])).first->second.balance());
+      return text(held_.emplace(words[0], lock(words[0])).first->second.balance());
     if (verb == "unlock" && words.size() == 1) return std::to_string(held_.erase(words[0]));
     if (verb == "prepare" && words.size() == 3 && !prepared_.contains(words[0])) {
       const auto amount = number<int64_t>(words[2]);
-      prepared_.emplace(words[0], Prepared{shard_->lock(words[0]), words[1], amount});
+      prepared_.emplace(words[0], Prepared{lock(words[0]), words[1], amount});
       return "prepared";
     }
     if (verb == "commit" && words.size() == 2 && prepared_.contains(words[0]))
       return commit(words[0], words[1]);
     if (verb == "read-at" && words.size() == 2) {
-      const auto balance = shard_->read_at(words[0], words[1]);
+      const auto balance = shard_->read_at(words[0], words[1], give_up_if_left_);
       return balance ? text(*balance) : kTooNear;
     }
     // From a shard that has lost its link to this coordinator.
@@ -61,6 +65,7 @@ class Session {
   // so this one stays locked until its coordinator gives the outcome.
   void settle() {
     held_.clear();
+    give_up_if_left_ = [] {};
     while (!prepared_.empty()) {
       const std::string account = prepared_.begin()->first;
       const std::string transaction = prepared_.begin()->second.transaction;
@@ -98,10 +103,12 @@ class Session {
     return account.substr(0, account.find('/'));
   }
 
+  Shard::Locked lock(const std::string& account) { return shard_->lock(account, give_up_if_left_); }
+
   std::string move(const std::string& from, const std::string& to, int64_t amount) {
     if (shard_of(from) == name_ && shard_of(to) == name_) {
-      Shard::Locked first = shard_->lock(std::min(from, to));
-      Shard::Locked second = shard_->lock(std::max(from, to));
+      Shard::Locked first = lock(std::min(from, to));
+      Shard::Locked second = lock(std::max(from, to));
       const auto [left, got] = from < to ? shard_->commit_local(first, second, amount)
                                          : shard_->commit_local(second, first, amount);
       return "local " + text(left) + ' ' + text(got);
@@ -120,6 +127,7 @@ class Session {
       return "global" + receive({from, to});
     } catch (const std::exception&) {
       links_.clear();
+      shard_->wait_until_past(*time);  // as the shards do before they answer
       return "committed";  // each shard will learn that, but its balance is not known here
     }
   }
@@ -166,7 +174,7 @@ class Session {
   std::string receive(const Words& accounts) {
     std::string answers;
     for (const std::string& account : accounts) {
-      const std::string answer = link_to(account).receive();
+      const std::string answer = link_to(account).receive(give_up_if_left_);
       if (answer.starts_with(kError)) throw std::runtime_error(shard_of(account) + ": " + answer);
       answers += ' ' + answer;
     }
@@ -176,6 +184,8 @@ class Session {
   Shard* shard_;
   std::string name_;
   Addresses addresses_;
+  // An account may stay locked for long, and each retry of a client would leave a waiter behind.
+  std::function<void()> give_up_if_left_;
   std::map<std::string, Lines> links_;  // to the shards, this one too
   // By account, for the coordinator at the other end.
   std::map<std::string, Shard::Locked> held_;

@@ -7,6 +7,7 @@
 // gives the state at the instant of its own stamp. So the order of those instants is a serial
 // order, and it agrees with real time.
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -29,7 +30,7 @@ class Shard {
     Balance balance;
   };
   struct Account {
-    std::mutex mutex;
+    std::timed_mutex mutex;
     std::vector<Entry> entries;
   };
 
@@ -41,14 +42,17 @@ class Shard {
 
    private:
     friend class Shard;
-    explicit Locked(Account& account) : lock_(account.mutex), entries_(&account.entries) {}
+    Locked(Account& account, const std::function<void()>& each_second)
+        : lock_(account.mutex, std::try_to_lock), entries_(&account.entries) {
+      while (!lock_ && !lock_.try_lock_for(std::chrono::seconds(1))) each_second();
+    }
     Balance add(int64_t amount, bool global, spanclk::Time time) {
       const Balance last = balance();
       entries_->push_back({global, time, {last.entries + 1, last.amount + amount}});
       return balance();
     }
 
-    std::unique_lock<std::mutex> lock_;
+    std::unique_lock<std::timed_mutex> lock_;
     std::vector<Entry>* entries_;
   };
 
@@ -57,6 +61,8 @@ class Shard {
       : cluster_(&cluster), region_(&region) {}
 
   spanclk::Token global_stamp() const { return cluster_->next_token(); }
+
+  void wait_until_past(spanclk::Time global) const { cluster_->wait_past(global); }
 
   // The outcome of a transaction that this shard coordinates: its stamp, or nothing if it is
   // aborted. The first `proposal` stands.
@@ -67,11 +73,12 @@ class Shard {
   }
 
   // Take several in the order of their names, so that no two transactions wait for each other.
-  Locked lock(const std::string& name) {
+  // `each_second` may end the wait, by throwing.
+  Locked lock(const std::string& name, const std::function<void()>& each_second = [] {}) {
     std::unique_lock all(mutex_);
     Account& account = accounts_[name];
     all.unlock();
-    return Locked(account);
+    return {account, each_second};
   }
 
   // A transaction within the region waits only for the region's narrow span.
@@ -84,17 +91,19 @@ class Shard {
   // The second phase of one across regions. It can't be refused, and so waits out any refusal of
   // the clock. The message's journey hides some or all of this wait.
   Balance commit_global(Locked& account, int64_t amount, spanclk::Time time) {
-    cluster_->wait_past(time);
+    wait_until_past(time);
     return account.add(amount, true, time);
   }
 
   // The balance at the instant of a token from the cluster's scope. Nothing if a local commit is so
   // near that instant that nobody can tell which came first. To guess would let a snapshot hold a
   // commit of one region, and lack one that had ended before it in another.
-  std::optional<Balance> read_at(const std::string& name, const std::string& token) {
+  std::optional<Balance> read_at(
+      const std::string& name, const std::string& token,
+      const std::function<void()>& each_second = [] {}) {
     const spanclk::Span in_cluster = cluster_->convert(token);
     cluster_->wait_past(in_cluster.latest);  // a commit that locks after this is after the instant
-    const Locked account = lock(name);
+    const Locked account = lock(name, each_second);
     const spanclk::Span in_region = region_->convert(token);
     for (const Entry& entry : std::views::reverse(*account.entries_)) {
       const spanclk::Span& instant = entry.global ? in_cluster : in_region;

@@ -46,7 +46,7 @@ enum spanclock_error {
   SPANCLOCK_ERR_FULL = 17,          /* a writer or a queue is full, counting waits just cancelled */
   SPANCLOCK_ERR_CLOSED = 18,        /* a queue is shut down, or a queue or writer was forked */
   SPANCLOCK_ERR_BAD_TOKEN = 19,     /* the text is no token that this library knows */
-  SPANCLOCK_ERR_FOREIGN_TOKEN = 20, /* it is of another cluster or scope, or of a later era */
+  SPANCLOCK_ERR_FOREIGN_TOKEN = 20, /* it is of another cluster or scope */
   SPANCLOCK_ERR_FUTURE_TOKEN = 21,  /* it is further ahead than any id can be */
   SPANCLOCK_ERR_NO_CONVERSION = 22  /* the time may have stepped between its stamp and now */
 };
@@ -265,13 +265,14 @@ int spanclock_remote_read(spanclock_remote* remote, int64_t timeout_ns, spancloc
 /* The interval contains UTC as it was at some moment during the call. */
 int spanclock_remote_now_utc(spanclock_remote* remote, int64_t timeout_ns, spanclock_utc* out);
 /* As spanclock_next_id and spanclock_next_token, for one remote read each. An id is above all that
- * the handle had given when the call began, on any thread. */
+ * the handle had given when the call began, on any thread, and above this thread's last. */
 int spanclock_remote_next_id(spanclock_remote* remote, int64_t timeout_ns, spanclock_id* out);
 int spanclock_remote_next_token(spanclock_remote* remote, const char* after, int64_t timeout_ns,
                                 spanclock_id* id, char token[SPANCLOCK_TOKEN_SIZE]);
 /* Commit wait: returns 0 once a remote read has had earliest_ns > time_ns. It sleeps between reads,
  * and rides out silent servers and spans that are too wide. */
 int spanclock_remote_wait_past(spanclock_remote* remote, int64_t time_ns, int64_t timeout_ns);
+/* No other call on the handle may be running. NULL is allowed. */
 void spanclock_remote_close(spanclock_remote* remote);
 
 #ifdef __cplusplus

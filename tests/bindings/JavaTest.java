@@ -256,6 +256,11 @@ public final class JavaTest {
       assert local.id().timeNs() < far && far < remote.nextId(LONG).timeNs();
       remote.waitPast(far + 20_000_000, LONG);
       assert clock.now().latestNs() > far + 20_000_000;
+      String text = local.text();
+      String ahead = text.substring(0, text.length() - 16) + String.format("%016x", far + 300_000_000);
+      long led = clock.nextToken(ahead).id().timeNs();
+      assert led < remote.nextId(LONG).timeNs() : "a thread's ids rise on all its clocks";
+      remote.waitPast(led + 1, LONG);
       assert reason(() -> remote.nextToken("", LONG)) == Reason.BAD_TOKEN;
       assert reason(() -> remote.waitPast(Long.MAX_VALUE, Duration.ofMillis(10))) == Reason.TIMEOUT;
     }

@@ -120,6 +120,13 @@ TEST_F(Remote, IdsRiseAsSpansNarrowAndAWaitEndsOnlyOnceTheirTimeIsPast) {
   EXPECT_FALSE(remote.wait_past(spanclk::Time::max(), 30ms));
 }
 
+TEST_F(Remote, AThreadsIdsRiseThroughAllItsHandles) {
+  half_width = 200ms;
+  const spanclk::Id first = spanclk::RemoteClock(config).next_id(kPatience);
+  half_width = 0ms;
+  EXPECT_GT(spanclk::RemoteClock(config).next_id(kPatience).time, first.time);
+}
+
 TEST_F(Remote, ABadTokenMovesNoId) {
   const spanclk::RemoteClock remote(config);
   const std::string good = remote.next_token(kPatience).text;
@@ -169,6 +176,21 @@ TEST_F(Remote, TheEnvironmentCanTakeThePlaceOfBothFiles) {
     refused("set either");
     unsetenv("SPANCLOCK_HOST_KEYS_FILE");
     spanclk::RemoteClock().now(kPatience);
+    const auto with_line_ends = [&](const char* end) {
+      std::string text;
+      for (const char letter : keys) text += letter == '\n' ? end : std::string{letter};
+      setenv("SPANCLOCK_HOST_KEYS", text.substr(0, text.find_last_not_of('\n') + 1).c_str(), 1);
+    };
+    setenv("SPANCLOCK_SITE", "\"a\"\r", 1);
+    for (const char* end : {"\r\n", "\\n"}) {
+      with_line_ends(end);
+      spanclk::RemoteClock(nullptr, "site").now(kPatience);
+    }
+    with_line_ends(" ");
+    refused("lost its line ends");
+    setenv("SPANCLOCK_SEEDS", keys.c_str(), 1);
+    refused("SPANCLOCK_SEEDS holds a key");
+    setenv("SPANCLOCK_SEEDS", seeds[0].c_str(), 1);
     setenv("SPANCLOCK_HOST_KEYS", keys.substr(0, keys.size() - 9).c_str(), 1);
     refused("SPANCLOCK_HOST_KEYS:");
     setenv("SPANCLOCK_SEEDS", "127.0.0.1:port", 1);

@@ -53,13 +53,13 @@ TEST_F(Tokens, AChainRisesAcrossHostsAndOneWaitCoversIt) {
 
 TEST_F(Tokens, ABadOneGetsItsOwnErrorAndMovesNothing) {
   const FakeClock ahead(kStart + 1s, 5ms);
-  const FakeClock later(kStart, 5ms);
+  const FakeClock later(kStart + 1s, 5ms);
   later.begin_era();
   const std::string good = FakeClock(kStart + 100ms, 5ms).next_token().text;
   std::vector<std::pair<std::string, int>> bad{
       {east.next_token().text, SPANCLOCK_ERR_FOREIGN_TOKEN},
       {with(good, 4, '1'), SPANCLOCK_ERR_FOREIGN_TOKEN},
-      {later.next_token().text, SPANCLOCK_ERR_FOREIGN_TOKEN},
+      {later.next_token().text, SPANCLOCK_ERR_TOO_WIDE},
       {ahead.next_token().text, SPANCLOCK_ERR_FUTURE_TOKEN},
       {good.substr(0, good.size() - 16) + "7fffffffffffffff", SPANCLOCK_ERR_FUTURE_TOKEN},
       {good.substr(0, good.size() - 16) + "ffffffffffffffff", SPANCLOCK_ERR_BAD_TOKEN},
@@ -81,6 +81,28 @@ TEST_F(Tokens, OneFromTheWidestHostOrAnEarlierEraIsTaken) {
   const std::string widest = FakeClock(kStart + 245ms - 1ns, 250ms).next_token().text;
   cluster.begin_era();
   EXPECT_EQ(error_after(cluster, widest), SPANCLOCK_OK);
+}
+
+TEST_F(Tokens, ATrueOneIsNeverFutureWhateverTheLimits) {
+  // The time is kStart + 250 ms, at the lower edge of one span and the upper edge of the other.
+  const std::string token = FakeClock(kStart + 500ms, 250ms).next_token().text;
+  cluster.widen(250ms);
+  EXPECT_EQ(error_after(cluster, token), SPANCLOCK_ERR_TOO_WIDE);
+  EXPECT_EQ(error_converting(cluster, token), SPANCLOCK_OK);
+  const FakeClock strict(kStart + 250ms, 0ms);
+  strict.set_limit(1ms);
+  EXPECT_EQ(error_after(strict, token), SPANCLOCK_ERR_TOO_WIDE);
+  EXPECT_EQ(error_converting(strict, token), SPANCLOCK_OK);
+  strict.set(kStart + 250ms - 2ns);
+  EXPECT_EQ(error_after(strict, token), SPANCLOCK_ERR_FUTURE_TOKEN);
+}
+
+TEST_F(Tokens, OneFromAnEraThatThisHostHasYetToHearOfIsTaken) {
+  const FakeClock later(kStart + 1ms, 5ms);
+  later.begin_era();
+  const spanclk::Token token = later.next_token();
+  EXPECT_GT(cluster.next_token(token.text).id.time, token.id.time);
+  EXPECT_EQ(error_converting(east, token.text), SPANCLOCK_ERR_NO_CONVERSION);
 }
 
 TEST_F(Tokens, OnlyThisHostsScopesAreConverted) {

@@ -244,7 +244,7 @@ const char* spanclock_strerror(int error) {
     case SPANCLOCK_ERR_BAD_TOKEN:
       return "the token is malformed, or in the format of a later release";
     case SPANCLOCK_ERR_FOREIGN_TOKEN:
-      return "the token is of another cluster, another scope or a later era; only one of this "
+      return "the token is of another cluster or scope; only one of this "
              "host's scopes can be converted";
     case SPANCLOCK_ERR_FUTURE_TOKEN:
       return "the token is further in the future than any id can be";

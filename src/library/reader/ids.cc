@@ -7,21 +7,36 @@
 #include "platform/os/no_cancel.h"
 
 namespace sc {
+namespace {
+
+void turn_to(IdStream& stream, uint64_t scope_key) {
+  if (scope_key == stream.scope_key) return;
+  LastTimes& last_times = thread_state().last_times;
+  const ClusterTime last = last_times.take(scope_key);
+  if (stream.scope_key != 0) last_times.keep(stream.scope_key, stream.last);
+  stream = {.scope_key = scope_key, .last = last};
+}
+
+}  // namespace
 
 // The kernel's own generator is copied too, unless the hypervisor tells it of the restore.
 uint64_t draw_unique() {
   return (random_u64() ^ cycles()) % ((uint64_t{1} << kUniqueBits) - SPANCLOCK_LARGEST_BATCH);
 }
 
+IdStream& stream_of(const spanclock_timescale& timescale) {
+  const auto scope = static_cast<Scope>(timescale.scope);
+  ScopesRecord scopes{.cluster = timescale.cluster};
+  scopes.ids[scope] = timescale.scope_id;
+  IdStream& stream = thread_state().id_streams[scope];
+  turn_to(stream, scopes.key(scope));
+  return stream;
+}
+
 int renew(IdStream& stream, uint64_t scope_key, uint64_t edition) try {
   const ChecksThrow in_library;
   const NoCancel in_a_read;
-  if (scope_key != stream.scope_key) {
-    LastTimes& last_times = thread_state().last_times;
-    const ClusterTime last = last_times.take(scope_key);
-    if (stream.scope_key != 0) last_times.keep(stream.scope_key, stream.last);
-    stream = {.scope_key = scope_key, .last = last};
-  }
+  turn_to(stream, scope_key);
   const uint64_t mark = mark_process();
   stream.unique = draw_unique();
   stream.drawn_at = mark != 0 ? edition + mark : ~edition;  // the latter matches no later read

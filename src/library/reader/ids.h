@@ -18,6 +18,8 @@ namespace sc {
 inline constexpr int kUniqueBits = 54;
 
 uint64_t draw_unique();
+// This thread's, for ids from any kind of handle.
+IdStream& stream_of(const spanclock_timescale& timescale);
 [[gnu::noinline]] int renew(IdStream& stream, uint64_t scope_key, uint64_t edition);
 [[gnu::noinline]] int next_fake_id(Reader& reader, Span span, ClusterTime after, spanclock_id& out);
 

@@ -523,10 +523,9 @@ int Reader::read_utc(UtcSpan& out) {
   return out.half_width() > utc->refuse ? SPANCLOCK_ERR_NO_UTC : SPANCLOCK_OK;
 }
 
-Duration Reader::limit() const {
-  if (fake_) return std::min(limit_.load(), FakeClock::kRefusalLimit);
-  const PageView& page = attachment_.load(std::memory_order_acquire)->page;
-  return std::min(limit_.load(), page.refusal_limit(scope()));
+Duration Reader::clusters_limit() const {
+  if (fake_) return FakeClock::kRefusalLimit;
+  return attachment_.load(std::memory_order_acquire)->page.refusal_limit(scope());
 }
 
 bool Reader::look_is_due(Duration coarse_wall) const {

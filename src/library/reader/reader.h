@@ -64,7 +64,8 @@ class Reader {
   int last_sync(Span& out);  // the span that the agent published then
   void set_limit(Duration limit) { limit_.store(limit, std::memory_order_relaxed); }
   // The lower of the handle's and the cluster's. Call it after a read has succeeded.
-  Duration limit() const;
+  Duration limit() const { return std::min(limit_.load(), clusters_limit()); }
+  Duration clusters_limit() const;
 
  private:
   // A slot this old, or a refusal, may mean that the page was deleted and made anew. The reader

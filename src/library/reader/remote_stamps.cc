@@ -18,9 +18,12 @@ int RemoteIds::next(const ReadRemotely& read, const std::optional<Token>& after,
       error != SPANCLOCK_OK)
     return error;
   const Span span = span_of(reading.span);
-  const ClusterTime floor = std::max({last, after ? after->time : last, span.latest - 1ns});
+  ClusterTime& threads_last = stream_of(reading.timescale).last;
+  const ClusterTime floor =
+      std::max({last, threads_last, after ? after->time : last, span.latest - 1ns});
   if (leads_too_far(floor, span, [&] { return limit; })) return SPANCLOCK_ERR_TOO_WIDE;
   token = {floor + 1ns, reading.timescale};
+  threads_last = token.time;
   id = {token.time.time_since_epoch().count(), draw_unique()};
   while (last < token.time && !last_.compare_exchange_weak(last, token.time)) {
   }

@@ -74,15 +74,18 @@ void Token::write(char* out) const {
   *out = '\0';
 }
 
-// An earlier era is no obstacle, since a new one begins above all of its reads.
-int Token::check_against(const spanclock_reading& reading, Duration limit) const {
+// No id leads the time by more than the widest span, and the time is at most `latest`. Times rise
+// through eras, so they alone decide. But a host that has yet to hear of an era can't tell how far
+// ahead that began.
+int Token::check_against(const spanclock_reading& reading, Duration refuse) const {
   const spanclock_timescale& own = reading.timescale;
   if (timescale.cluster != own.cluster || timescale.scope != own.scope ||
-      timescale.scope_id != own.scope_id || timescale.era > own.era)
+      timescale.scope_id != own.scope_id)
     return SPANCLOCK_ERR_FOREIGN_TOKEN;
-  const bool too_far = time.time_since_epoch() >= kLargestDuration ||
-                       leads_too_far(time, span_of(reading.span), [&] { return limit; });
-  return too_far ? SPANCLOCK_ERR_FUTURE_TOKEN : SPANCLOCK_OK;
+  if (time.time_since_epoch() >= kLargestDuration) return SPANCLOCK_ERR_FUTURE_TOKEN;
+  if ((time - span_of(reading.span).latest) / 2 <= std::max(refuse, kPromisedHalfWidth))
+    return SPANCLOCK_OK;
+  return timescale.era > own.era ? SPANCLOCK_ERR_TOO_WIDE : SPANCLOCK_ERR_FUTURE_TOKEN;
 }
 
 }  // namespace sc

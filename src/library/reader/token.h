@@ -23,9 +23,9 @@ struct Token {
   void write(char out[SPANCLOCK_TOKEN_SIZE]) const;  // NOLINT(*-avoid-c-arrays): C's buffer
 
   Scope scope() const { return static_cast<Scope>(timescale.scope); }
-  // Whether an id of `reading`'s scope may be raised above it, by a handle that refuses past the
-  // half-width `limit`. A spanclock_error.
-  int check_against(const spanclock_reading& reading, Duration limit) const;
+  // Whether a host can have made it by the time of `reading`, in that scope. `refuse` is the
+  // cluster's limit there, since the handle that made it may have had no other. A spanclock_error.
+  int check_against(const spanclock_reading& reading, Duration refuse) const;
 };
 
 }  // namespace sc

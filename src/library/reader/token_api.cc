@@ -21,7 +21,8 @@ int next_token(Reader& reader, const std::optional<Token>& after, ClusterTime ab
     spanclock_reading before{};
     if (const int error = reader.read_named(before); error != SPANCLOCK_OK) return error;
     if (after) {
-      if (const int error = after->check_against(before, reader.limit()); error != SPANCLOCK_OK)
+      if (const int error = after->check_against(before, reader.clusters_limit());
+          error != SPANCLOCK_OK)
         return error;
       above = std::max(above, after->time);
     }
@@ -83,7 +84,7 @@ int convert_from_own_scope(Reader& reader, const Token& token, Span& out) {
   spanclock_reading reading{};
   if (const int error = reader.read_named(reading); error != SPANCLOCK_OK) return error;
   out = {token.time, token.time};
-  return token.check_against(reading, reader.limit());
+  return token.check_against(reading, reader.clusters_limit());
 }
 
 }  // namespace

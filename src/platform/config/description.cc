@@ -24,17 +24,11 @@ void check_so_far(const Table& entry, const Roster& roster) {
   if (const auto sound = validate(roster); !sound) entry.reject("", sound.error());
 }
 
-// Without case, spaces and punctuation.
-std::string bare(std::string name) {
-  std::erase_if(name, [](uint8_t byte) { return byte < 0x80 && std::isalnum(byte) == 0; });
-  std::ranges::transform(name, name.begin(), [](uint8_t byte) { return std::tolower(byte); });
-  return name;
-}
-
 void note_site(const Table& entry, std::string_view key, const std::string& site,
                std::vector<std::string>& sites) {
   if (std::ranges::count(sites, site) != 0 || sites.size() > kMostSites) return;
-  if (const auto alike = std::ranges::find(sites, bare(site), bare); alike != sites.end()) {
+  if (const auto alike = std::ranges::find(sites, bare_name(site), bare_name);
+      alike != sites.end()) {
     entry.reject(key, fmt::format("is {}, but an earlier entry has {}; spell one site one way",
                                   toml_string(site), toml_string(*alike)));
   }
@@ -74,6 +68,12 @@ void read_expected_widths(const Table& table, Settings& settings) {
 }
 
 }  // namespace
+
+std::string bare_name(std::string name) {
+  std::erase_if(name, [](uint8_t byte) { return byte < 0x80 && std::isalnum(byte) == 0; });
+  std::ranges::transform(name, name.begin(), [](uint8_t byte) { return std::tolower(byte); });
+  return name;
+}
 
 Settings read_settings(const Table& table, const std::vector<std::string>& sites) {
   Settings settings;

@@ -22,6 +22,9 @@ Settings read_settings(const Table& table, const std::vector<std::string>& sites
 // Reads the [[region]] tables of `top`, which may name `sites`.
 std::vector<Region> read_regions(const Table& top, const std::vector<std::string>& sites);
 
+// Without case, spaces and punctuation, in which spellings of one name differ.
+std::string bare_name(std::string name);
+
 struct Description {
   Roster roster;
   std::vector<std::string> sites;  // all that have hosts, with or without servers

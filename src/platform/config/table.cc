@@ -20,6 +20,7 @@
 #pragma pop_macro("TOML_UNREACHABLE")
 #include <toml++/toml.h>
 
+#include "common/base/secrets.h"
 #include "platform/config/suggest.h"
 
 namespace sc {
@@ -137,7 +138,8 @@ Result<Table> Table::parse(std::string_view content, const Path& file) {
   try {
     document->root = toml::parse(content);
   } catch (const toml::parse_error& error) {
-    return fail("{}: not valid TOML: {}", document->at(error.source()), error.description());
+    return fail("{}: not valid TOML: {}", document->at(error.source()),
+                without_secrets(error.description()));
   }
   Section* top = document->section_of(document->root, "");
   return Table(std::move(document), top);
@@ -257,7 +259,7 @@ void Table::reject(std::string_view key, std::string_view problem) const {
 Result<> Table::finish() const {
   for (const auto& error :
        {document_->bad_value, document_->unknown_key(), document_->missing_key}) {
-    if (error) return tl::unexpected(*error);
+    if (error) return tl::unexpected(without_secrets(*error));
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/base/vectors.h"
+#include "platform/config/description.h"
 #include "programs/cli/output.h"
 #include "programs/cli/status_text.h"
 #include "tools/admin/expected.h"
@@ -152,9 +153,12 @@ std::vector<std::string> placement_warnings(const Roster& roster) {
 std::vector<std::string> zone_warnings(const Roster& roster,
                                        const std::map<std::string, std::string>& zones) {
   std::map<std::string, std::map<std::string, std::vector<std::string>>> by_site_and_zone;
+  std::map<std::string, std::string> first_spellings;
   for (const Member& member : roster.members) {
-    const auto zone = zones.find(member.name);
-    by_site_and_zone[member.site][zone != zones.end() ? zone->second : ""].push_back(member.name);
+    std::string zone;
+    if (const auto given = zones.find(member.name); given != zones.end())
+      zone = first_spellings.try_emplace(bare_name(given->second), given->second).first->second;
+    by_site_and_zone[member.site][zone].push_back(member.name);
   }
   std::vector<std::string> warnings;
   for (const auto& [site, by_zone] : by_site_and_zone) {

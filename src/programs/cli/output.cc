@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdio>
 
+#include "common/base/secrets.h"
 #include "platform/os/fd.h"
 #include "tools/admin/text.h"
 
@@ -55,7 +56,7 @@ void note(std::string_view text) { write_lines(stderr, fmt::format("{}\n", text)
 
 void warn(std::string_view text) { note(fmt::format("warning: {}", text)); }
 
-void complain(std::string_view text) { note(fmt::format("spanclock: {}", text)); }
+void complain(std::string_view text) { note(fmt::format("spanclock: {}", without_secrets(text))); }
 
 std::string table_text(const std::vector<Row>& rows) {
   std::vector<size_t> widths;

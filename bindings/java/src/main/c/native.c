@@ -136,9 +136,6 @@ NATIVE(jint, remoteNextToken, jlong remote, jlong after, jlong timeout, jlong ou
   return spanclock_remote_next_token(at(remote), at(after), timeout, at(out),
                                      at(out + (jlong)sizeof(spanclock_id)));
 }
-NATIVE(jint, remoteWaitPast, jlong remote, jlong time, jlong timeout) {
-  return spanclock_remote_wait_past(at(remote), time, timeout);
-}
 NATIVE(jint, remoteNowUtc, jlong remote, jlong timeout, jlong out) {
   return spanclock_remote_now_utc(at(remote), timeout, at(out));
 }

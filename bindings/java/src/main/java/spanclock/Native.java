@@ -14,6 +14,10 @@ final class Native {
     if (error != 0) throw new SpanclockException(error, strerror(error));
   }
 
+  static SpanclockException failure(SpanclockException.Reason reason) {
+    return new SpanclockException(reason.ordinal(), strerror(reason.ordinal()));
+  }
+
   static native long addressOf(ByteBuffer buffer);
   static native String strerror(int error);
 
@@ -64,6 +68,5 @@ final class Native {
   static native void remoteClose(long remote);
   static native int remoteRead(long remote, long timeoutNs, long out);
   static native int remoteNextToken(long remote, long after, long timeoutNs, long idAndToken);
-  static native int remoteWaitPast(long remote, long timeNs, long timeoutNs);
   static native int remoteNowUtc(long remote, long timeoutNs, long out);
 }

@@ -1,18 +1,27 @@
 package spanclock;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
+import spanclock.SpanclockException.Reason;
 
 /**
  * Asks the servers at every read, and so needs no agent and trusts no local clock. Any number of
- * threads may share one.
+ * threads may share one. A virtual thread holds no carrier in its calls. An interrupt during a call
+ * ends it with the reason TIMEOUT, and stays set.
  */
 public final class RemoteClock implements AutoCloseable {
-  private final Handle handle;
+  /** Each look of a commit wait costs the servers two requests. */
+  private static final long AFTER_REFUSAL_NS = MILLISECONDS.toNanos(50);
+  /** A new era, or narrower servers, may bring the end of a commit wait forward. */
+  private static final long LONGEST_SLEEP_NS = MILLISECONDS.toNanos(1000);
+
+  private final RemoteCalls calls;
 
   private RemoteClock(long pointer) {
-    handle = new Handle(pointer, Native::remoteClose);
+    calls = new RemoteCalls(pointer);
   }
 
   /** {@code config} is an agent's file, or null for the environment or else /etc/spanclock/agent.toml. */
@@ -32,60 +41,77 @@ public final class RemoteClock implements AutoCloseable {
 
   /** The same, with the span's timescale. */
   public Reading read(Duration timeout) {
-    long timeoutNs = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
-    Caller caller = handle.enter();
-    try {
-      return caller.result(Native.remoteRead(handle.pointer, timeoutNs, caller.out.address)).reading(0);
-    } finally {
-      caller.uses = Caller.FREE;
-    }
+    return read(nanos(timeout));
   }
 
   /** The same, for UTC. */
   public Utc nowUtc(Duration timeout) {
-    long timeoutNs = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
-    Caller caller = handle.enter();
-    try {
-      return caller.result(Native.remoteNowUtc(handle.pointer, timeoutNs, caller.out.address)).utc();
-    } finally {
-      caller.uses = Caller.FREE;
-    }
+    return calls.make(nanos(timeout), (remote, caller, sliceNs) ->
+        caller.result(Native.remoteNowUtc(remote, sliceNs, caller.out.address)).utc());
   }
 
-  /** Stamps an event, above this clock's earlier ids on any thread. */
+  /** Stamps an event, above this clock's earlier ids on any thread, and this thread's on any clock. */
   public Id nextId(Duration timeout) {
     return nextToken(null, timeout).id();
   }
 
   /** The same with its token, above the token {@code after}, which is null or of this clock's scope. */
   public Token nextToken(String after, Duration timeout) {
-    long timeoutNs = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
-    Caller caller = handle.enter();
-    try {
-      Scratch room = caller.room(Scratch.TOKENS_SIZE);
-      return caller.result(Native.remoteNextToken(handle.pointer, room.put(after), timeoutNs, room.address)).token();
-    } finally {
-      caller.uses = Caller.FREE;
+    long start = System.nanoTime();
+    Token token = draw(after, nanos(timeout));
+    TokenText text = new TokenText(token.text());
+    long[] last = LastId.in(text.timescale());
+    if (token.id().timeNs() <= last[0]) { // C knows only the threads that call it
+      try {
+        token = draw(text.withTime(last[0]), left(timeout, start));
+      } catch (SpanclockException error) {
+        throw error.reason() == Reason.FUTURE_TOKEN ? Native.failure(Reason.TOO_WIDE) : error;
+      }
     }
+    last[0] = token.id().timeNs();
+    return token;
   }
 
-  /**
-   * Commit wait: returns once {@code timeNs} is certainly past, or throws with the reason TIMEOUT. As
-   * a read does, it holds its thread, and no interrupt ends it.
-   */
+  /** Commit wait: returns once {@code timeNs} is certainly past, or throws with the reason TIMEOUT. */
   public void waitPast(long timeNs, Duration timeout) {
-    long timeoutNs = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
-    Caller caller = handle.enter();
-    try {
-      Native.check(Native.remoteWaitPast(handle.pointer, timeNs, timeoutNs));
-    } finally {
-      caller.uses = Caller.FREE;
-    }
+    long start = System.nanoTime();
+    do {
+      long sleepNs = AFTER_REFUSAL_NS;
+      try {
+        long earliest = read(left(timeout, start)).span().earliestNs();
+        if (earliest > timeNs) return;
+        sleepNs = Math.min(timeNs - earliest, LONGEST_SLEEP_NS);
+      } catch (SpanclockException error) {
+        if (error.reason() != Reason.TOO_WIDE) throw error;
+      }
+      calls.sleep(Math.min(sleepNs, left(timeout, start)));
+    } while (left(timeout, start) > 0);
+    throw Native.failure(Reason.TIMEOUT);
   }
 
-  /** Waits for the calls in progress. Later ones throw {@link IllegalStateException}. */
+  /** The calls in progress, and later ones, throw {@link IllegalStateException}. */
   @Override
   public void close() {
-    handle.close();
+    calls.close();
+  }
+
+  private Reading read(long timeoutNs) {
+    return calls.make(timeoutNs, (remote, caller, sliceNs) ->
+        caller.result(Native.remoteRead(remote, sliceNs, caller.out.address)).reading(0));
+  }
+
+  private Token draw(String after, long timeoutNs) {
+    return calls.make(timeoutNs, (remote, caller, sliceNs) -> {
+      Scratch room = caller.room(Scratch.TOKENS_SIZE);
+      return caller.result(Native.remoteNextToken(remote, room.put(after), sliceNs, room.address)).token();
+    });
+  }
+
+  private static long nanos(Duration timeout) {
+    return Math.max(NANOSECONDS.convert(timeout), 0);
+  }
+
+  private static long left(Duration timeout, long start) {
+    return Math.max(nanos(timeout) - (System.nanoTime() - start), 0);
   }
 }
