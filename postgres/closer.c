@@ -1,12 +1,14 @@
 #include "closer.h"
 
 #include <access/xact.h>
+#include <catalog/pg_database.h>
 #include <miscadmin.h>
+#include <portability/instr_time.h>
 #include <postmaster/bgworker.h>
 #include <storage/latch.h>
 #include <tcop/tcopprot.h>
+#include <utils/builtins.h>
 #include <utils/memutils.h>
-#include <utils/syscache.h>
 #include <utils/timestamp.h>
 #include <utils/wait_event.h>
 
@@ -41,21 +43,25 @@ void ensure_closer(void) {
   if (LockAcquire(&tag, ExclusiveLock, false, true) == LOCKACQUIRE_NOT_AVAIL) return;
   LockRelease(&tag, ExclusiveLock, false);
   BackgroundWorker closer = worker_for("run_closer", "spanclock closer");
+  closer.bgw_restart_time = 1; /* unless it ends of its own accord */
   RegisterDynamicBackgroundWorker(&closer, NULL);
 }
 
+/* The system cache would fetch the row's toasted values, which takes a database. */
 static bool exists(Oid database) {
   MemoryContext outer = CurrentMemoryContext;
   StartTransactionCommand();
-  const bool is_there = SearchSysCacheExists1(DATABASEOID, ObjectIdGetDatum(database));
+  const bool is_there = catalog_rows(DatabaseRelationId, InvalidOid, NULL, Anum_pg_database_oid,
+                                     database, 0, 0) != NIL;
   CommitTransactionCommand();
   MemoryContextSwitchTo(outer);
   return is_there;
 }
 
 /* A process can connect only once, and one that stayed would block DROP DATABASE. */
-static void visit(Oid database) {
+static void visit(Oid database, int64 round_ns) {
   BackgroundWorker visitor = worker_for("close_idle_time", "spanclock visitor");
+  pg_lltoa(round_ns, visitor.bgw_extra);
   visitor.bgw_main_arg = ObjectIdGetDatum(database);
   visitor.bgw_notify_pid = MyProcPid;
   BackgroundWorkerHandle* handle = NULL;
@@ -73,6 +79,16 @@ static void pause_for(long duration_ms) {
   }
 }
 
+/* The time since the last call. A jump of the clocks looks like a long pause, so it has a limit. */
+static int64 elapsed_ns(long most_ms) {
+  static double last_ms;
+  instr_time now;
+  INSTR_TIME_SET_CURRENT(now);
+  const double elapsed_ms = last_ms > 0 ? INSTR_TIME_GET_MILLISEC(now) - last_ms : 0;
+  last_ms = INSTR_TIME_GET_MILLISEC(now);
+  return (int64)(Min(elapsed_ms, (double)most_ms) * 1e6);
+}
+
 /* It ends when no database is left to visit. */
 PGDLLEXPORT void run_closer(Datum unused) {
   pqsignal(SIGTERM, die);
@@ -84,11 +100,13 @@ PGDLLEXPORT void run_closer(Datum unused) {
       AllocSetContextCreate(TopMemoryContext, "spanclock", ALLOCSET_DEFAULT_SIZES);
   MemoryContextSwitchTo(round);
   for (const List* databases = NIL; (databases = noted_databases()); MemoryContextReset(round)) {
+    const long pause_ms = Max(kRoundMs / list_length(databases), kLeastPauseMs);
+    const int64 round_ns = elapsed_ns(2 * pause_ms * list_length(databases));
     for (int i = 0; i < list_length(databases); ++i) {
       const Oid database = list_nth_oid(databases, i);
-      pause_for(Max(kRoundMs / list_length(databases), kLeastPauseMs));
+      pause_for(pause_ms);
       if (exists(database))
-        visit(database);
+        visit(database, round_ns);
       else
         remove_note_of(database);
     }

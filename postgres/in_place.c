@@ -1,7 +1,14 @@
 #include "in_place.h"
 
 #include <access/table.h>
+#include <access/xlog.h>
+#include <access/xloginsert.h>
+#include <miscadmin.h>
 #include <storage/bufmgr.h>
+
+static bool is_unimportant;
+
+void make_overwrites_unimportant(void) { is_unimportant = true; }
 
 HeapTupleHeader row_on(const char* page, OffsetNumber place) {
   if (place > PageGetMaxOffsetNumber(page) || !ItemIdIsNormal(PageGetItemId(page, place)))
@@ -14,11 +21,31 @@ Overwrite begin_overwrite(Relation table, BlockNumber block, OffsetNumber place)
   const Buffer buffer = ReadBuffer(table, block);
   LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE);
   GenericXLogState* record = GenericXLogStart(table);
-  return (Overwrite){buffer, record, row_on(GenericXLogRegisterBuffer(record, buffer, 0), place)};
+  Page draft = GenericXLogRegisterBuffer(record, buffer, 0);
+  return (Overwrite){buffer, record, draft, row_on(draft, place)};
+}
+
+/* GenericXLogFinish takes no flags, so this logs the page whole, but for its free space. */
+static void finish_as_unimportant(Overwrite overwrite) {
+  START_CRIT_SECTION();
+  Page page = BufferGetPage(overwrite.buffer);
+  /* NOLINTNEXTLINE(clang-analyzer-security.insecureAPI.DeprecatedOrUnsafeBufferHandling) */
+  memcpy(page, overwrite.draft, BLCKSZ);
+  MarkBufferDirty(overwrite.buffer);
+  XLogBeginInsert();
+  XLogRegisterBuffer(0, overwrite.buffer, REGBUF_FORCE_IMAGE | REGBUF_STANDARD);
+  XLogSetRecordFlags(XLOG_MARK_UNIMPORTANT);
+  const XLogRecPtr end = XLogInsert(RM_GENERIC_ID, 0);
+  PageSetLSN(page, end);
+  END_CRIT_SECTION();
+  GenericXLogAbort(overwrite.record);
 }
 
 void end_overwrite(Overwrite overwrite) {
-  GenericXLogFinish(overwrite.record);
+  if (is_unimportant)
+    finish_as_unimportant(overwrite);
+  else
+    GenericXLogFinish(overwrite.record);
   UnlockReleaseBuffer(overwrite.buffer);
 }
 

@@ -13,6 +13,7 @@
 typedef struct {
   Buffer buffer;
   GenericXLogState* record;
+  Page draft;
   HeapTupleHeader row;
 } Overwrite;
 
@@ -20,6 +21,10 @@ HeapTupleHeader row_on(const char* page, OffsetNumber place);
 
 Overwrite begin_overwrite(Relation table, BlockNumber block, OffsetNumber place);
 void end_overwrite(Overwrite overwrite);
+
+/* From now on, this process's overwrites leave an idle server idle: they cause no checkpoint, and
+ * archive_timeout ends no segment of the WAL for them. */
+void make_overwrites_unimportant(void);
 
 /* For a table of one row of bigints. These do nothing if the database's version lacks the table. */
 void read_fields(Table which, void* row, size_t size);

@@ -45,11 +45,19 @@ static uint64 hash_inode(const char* path, uint64 seed) {
 
 /* PostgreSQL replaces neither file. It writes to the second at each checkpoint, so that one is
  * replaced even by a tool that copies back only what has changed. */
-static int64 own_files(void) {
+static int64 server_files(void) {
   static uint64 id;
   if (id == 0) id = hash_inode(XLOG_CONTROL_FILE, hash_inode("PG_VERSION", MyDatabaseId));
   return (int64)id;
 }
+
+int64 database_folder(void) {
+  static uint64 id;
+  if (id == 0) id = hash_inode(psprintf("%s/PG_VERSION", DatabasePath), 0);
+  return (int64)id;
+}
+
+static int64 own_files(void) { return server_files() ^ database_folder(); }
 
 static Instance read_instance(void) {
   Instance instance = {.files = own_files(),
@@ -63,7 +71,10 @@ static Instance read_instance(void) {
 bool is_copy(void) {
   static Oid adopted_in; /* each commit asks, and a session's files stay the same */
   const Oid table = find_table(kInstance, NoLock);
-  if (table != adopted_in && read_instance().files == own_files()) adopted_in = table;
+  if (table == adopted_in) return false;
+  /* Earlier libraries stored only the server's part. Their notes fit no run, so a gap follows. */
+  const int64 files = read_instance().files;
+  if (files == own_files() || files == server_files()) adopted_in = table;
   return table != adopted_in;
 }
 
@@ -80,6 +91,8 @@ void adopt_files(void) {
   note_use_after((int64)GetRedoRecPtr());
 }
 
+void note_use_at(int64 time_ns) { raise_field(kInstance, offsetof(Instance, used_ns), time_ns); }
+
 /* Once after each checkpoint is enough: a base backup begins with one, and a stop ends with one. */
 void note_use_of_files(void) {
   static int64 noted;
@@ -89,7 +102,7 @@ void note_use_of_files(void) {
   const Instance instance = read_instance();
   if (instance.used_ns == kNoNotes) return;
   if (instance.used_after < checkpoint || instance.used_ns == 0)
-    raise_field(kInstance, offsetof(Instance, used_ns), read_clock().earliest_ns);
+    note_use_at(read_clock().earliest_ns);
   note_use_after(checkpoint);
   noted = checkpoint;
   noted_in = find_table(kInstance, NoLock);

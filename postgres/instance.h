@@ -14,6 +14,8 @@ bool is_copy(void);
  * on a standby. */
 bool is_copy_of_template(void);
 void adopt_files(void);
+/* Differs for each copy of a database, even one that takes the number of its dropped original. */
+int64 database_folder(void);
 
 /* A copy that has not used the clock leaves no trace in its own copies. So a standby knows that
  * its source was no such copy only if a use from after its own making has reached it. Call the
@@ -24,6 +26,7 @@ bool is_unused_since_base_backup(void);
 static const int64 kNoNotes = -1;
 /* The time of the last such note: 0 if there is none, and kNoNotes before version 4. */
 int64 noted_use_ns(void);
+void note_use_at(int64 time_ns);
 /* This server's files are no younger, unless its wall clock has since been stepped forward. It is
  * all that tells when a stopped server was copied. Call it under lock_timescale. */
 int64 files_made_by_ns(void);

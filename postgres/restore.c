@@ -8,6 +8,7 @@
 #include <utils/snapmgr.h>
 
 #include "catalogs.h"
+#include "closer.h"
 #include "gaps.h"
 #include "instance.h"
 #include "manifest.h"
@@ -109,6 +110,7 @@ void note_new_subscription(bool prepares, bool has_new_connection) {
   lock_object(SubscriptionRelationId, InvalidOid, ShareLock);
   add_unwritten_gaps();
   note_subscription();
+  ensure_closer();
   /* The original sends what a seeding dump lacks, and the takeover's gap covers the whole past.
    * A database in use may have been restored after a loss, and lack those commits for good. */
   if (peek_marks().closed_ns == kNeverUsed) delete_dumps_gap();

@@ -2,24 +2,44 @@
 
 #include <access/xlog.h>
 #include <catalog/pg_extension.h>
+#include <common/pg_prng.h>
 #include <fcntl.h>
 #include <fmgr.h>
 #include <miscadmin.h>
 #include <storage/fd.h>
+#include <storage/lwlock.h>
+#include <storage/shmem.h>
 #include <unistd.h>
 #include <utils/timestamp.h>
 
 #include "catalogs.h"
+#include "instance.h"
 #include "tables.h"
 
 static const char* const kTemporaryFiles = "base/" PG_TEMP_FILES_DIR;
 static const char* const kNotes = "base/" PG_TEMP_FILES_DIR "/" PG_TEMP_FILE_PREFIX "_spanclock";
 
 typedef struct {
-  TimestampTz server_start; /* in case the file has outlasted its run */
+  TimestampTz server_start; /* for sessions that still run an earlier library */
   int64 marks_table;        /* in case the extension was dropped and made again */
   int64 gap_end_ns;
+  uint64 run;   /* in case the file has outlasted its run */
+  int64 folder; /* in case the database was dropped, and made again under its number */
 } Note;
+
+/* PostgreSQL clears its shared memory before every recovery, even if the postmaster lives on. It
+ * leaves room there for small needs of libraries that were not preloaded. */
+static uint64 this_run(void) {
+  static const uint64* run;
+  if (run) return *run;
+  bool is_drawn = false;
+  LWLockAcquire(AddinShmemInitLock, LW_EXCLUSIVE);
+  uint64* shared = ShmemInitStruct("spanclock run", sizeof *shared, &is_drawn);
+  if (!is_drawn) *shared = pg_prng_uint64(&pg_global_prng_state);
+  LWLockRelease(AddinShmemInitLock);
+  run = shared;
+  return *run;
+}
 
 static char* path_of(Oid database) { return psprintf("%s/%u", kNotes, database); }
 
@@ -28,7 +48,7 @@ static bool read_note(Note* note) {
   if (file < 0) return false;
   const bool is_whole = read(file, note, sizeof *note) == sizeof *note;
   CloseTransientFile(file);
-  return is_whole && note->server_start == PgStartTime &&
+  return is_whole && note->run == this_run() && note->folder == database_folder() &&
          note->marks_table == find_table(kMarks, NoLock);
 }
 
@@ -41,9 +61,10 @@ bool has_restarted(void) {
 
 void note_run(int64 gap_end_ns) {
   lock_object(ExtensionRelationId, InvalidOid, ShareLock);
-  /* A run goes on after one of its processes has crashed, and so may the note. */
+  /* For an earlier library a note outlasts the crash of one process, so the gap must too. */
   XLogFlush(XactLastRecEnd);
-  const Note note = {PgStartTime, lock_table(kMarks, NoLock), gap_end_ns};
+  const Note note = {PgStartTime, lock_table(kMarks, NoLock), gap_end_ns, this_run(),
+                     database_folder()};
   const char* path = path_of(MyDatabaseId);
   PathNameCreateTemporaryDir(kTemporaryFiles, kNotes);
   const int file = OpenTransientFile(path, O_WRONLY | O_CREAT);

@@ -4,8 +4,9 @@
  *
  * A disk that went back to an image has the same bytes as one whose server was only down. So a
  * database's first use in each run adds a gap for the downtime (timeline.h), and then leaves a
- * note. The notes are temporary files, which PostgreSQL removes as it starts and leaves out of
- * backups. They need no table, so they also work before ALTER EXTENSION UPDATE. */
+ * note. Every recovery begins a new run, which no earlier note fits. The notes are temporary files,
+ * which PostgreSQL leaves out of backups. They need no table, so they also work before ALTER
+ * EXTENSION UPDATE. */
 
 #include <postgres.h>
 

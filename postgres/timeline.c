@@ -38,6 +38,13 @@ static bool has_moved_in_this_run(int64 old_timeline) {
   return replayed != 0 && replayed != GetWALInsertionTimeLine();
 }
 
+/* A subscriber closes no time before its first use, so there the closer's last visit counts. */
+static int64 downtime_start_ns(int64 closed_ns) {
+  const int64 visit_ns =
+      closed_ns <= kNeverUsed + 1 && has_noted_subscription() ? noted_use_ns() : 0;
+  return visit_ns > 0 ? visit_ns : closed_ns;
+}
+
 /* A subscriber that takes over is promoted too, but has no mark of its publisher's to go by. Stamps
  * don't arrive in their order, and nothing tells it which rows or gaps were not published. */
 static void begin_timeline(int64 timeline) {
@@ -47,8 +54,9 @@ static void begin_timeline(int64 timeline) {
   const bool upgraded = is_upgraded();
   const bool takes_over = has_taken_over();
   const bool restarted = has_restarted();
-  const int64 downtime_end_ns =
-      restarted && !has_moved_in_this_run(old.timeline) ? add_gap_to_now(old.closed_ns) : 0;
+  const int64 downtime_end_ns = restarted && !has_moved_in_this_run(old.timeline)
+                                    ? add_gap_to_now(downtime_start_ns(old.closed_ns))
+                                    : 0;
   if (upgraded || takes_over || timeline != old.timeline || is_copy()) {
     const int64 end_ns = add_gap_to_now(takes_over ? PG_INT64_MIN : old.closed_ns);
     const int64 promotions = timeline - old.timeline + takes_over;

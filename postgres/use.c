@@ -2,11 +2,8 @@
 
 #include <access/xact.h>
 #include <access/xlog.h>
-#include <miscadmin.h>
-#include <postmaster/bgworker.h>
 #include <storage/lmgr.h>
 #include <tcop/pquery.h>
-#include <tcop/tcopprot.h>
 #include <utils/guc.h>
 
 #include "clock.h"
@@ -40,32 +37,12 @@ Marks keep_marks(void) {
     follow_timeline(marks.timeline);
     if (marks.closed_ns < surely_past_ns() - kCloseEveryNs) {
       end_open_gaps();
-      close_past_time();
+      close_past_time(0);
       ensure_closer();
     }
   }
   UnlockRelationOid(id, AccessShareLock);
   return marks;
-}
-
-/* The closer's visit to a database (closer.h). It is no use of the clock: it ends no restore, and
- * neither adds nor ends a gap. Only a commit that finds the closed time old ends an open gap, so
- * the visit leaves that time alone while there is one. */
-PGDLLEXPORT void close_idle_time(Datum database) {
-  pqsignal(SIGTERM, die);
-  BackgroundWorkerUnblockSignals();
-  BackgroundWorkerInitializeConnectionByOid(DatumGetObjectId(database), InvalidOid,
-                                            BGWORKER_BYPASS_ALLOWCONN);
-  /* It gives way before anyone would look for a deadlock. */
-  SetConfigOption("lock_timeout", "50ms", PGC_SUSET, PGC_S_OVERRIDE);
-  StartTransactionCommand();
-  const Oid id = find_table(kMarks, NoLock);
-  if (!OidIsValid(id))
-    remove_note_of_dropped_extension();
-  else if (ConditionalLockRelationOid(id, AccessShareLock) && peek_marks().closed_ns > kNeverUsed &&
-           !is_on_new_timeline() && !has_open_gap(true) && try_clock(&(spanclock_span){0}))
-    close_past_time();
-  CommitTransactionCommand();
 }
 
 /* Whether a dump's script is checking a constraint, or filling a materialized view. Each such

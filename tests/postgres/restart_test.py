@@ -101,6 +101,29 @@ class Restarts(LedgerCase):
             FROM pg_stat_activity WHERE backend_type = 'spanclock closer'"""))
         self.await_visits()
 
+    def test_the_closer_writes_nothing_while_the_server_s_files_are_read(self) -> None:
+        wait_until(lambda: value(self.db, CLOSED) > self.shown_ns + SECOND, "the closer")
+        before, after = self.db.execute(f"""SELECT ({CLOSED} WHERE pg_sleep(1) IS NOT NULL),
+            ({CLOSED} WHERE pg_sleep(3) IS NOT NULL), pg_read_binary_file('PG_VERSION')"""
+                                        ).fetchall()[0][:2]
+        self.assertEqual(before, after)
+        wait_until(lambda: value(self.db, CLOSED) > after, "the closer")
+
+    def test_a_copy_under_its_original_s_number_is_no_restart(self) -> None:
+        with self.create_database("original") as db:
+            self.create_ledger(db)
+            latest(db)
+        number = value(self.db, "SELECT oid FROM pg_database WHERE datname = 'original'")
+        self.db.execute("CREATE DATABASE backup TEMPLATE original")
+        with self.connect("original") as db:
+            db.execute("INSERT INTO entries VALUES (1)")
+            shown_ns = value(db, "CALL spanclock.read_at()")
+        self.db.execute("DROP DATABASE original")
+        self.db.execute(f"CREATE DATABASE original TEMPLATE backup OID {number}")
+        copy = self.connect("original")
+        self.assertRaises(errors.ObjectNotInPrerequisiteState, copy.execute, REOPEN)
+        self.assert_refused(copy, shown_ns)
+
     def test_the_closer_leaves_an_open_gap_for_the_next_commit_to_end(self) -> None:
         self.db.execute("INSERT INTO spanclock.gaps VALUES (0, 9223372036854775807, 'promotion')")
         self.await_visits()

@@ -4,12 +4,13 @@ import contextlib
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 from typing import NoReturn
 
 import psycopg
-from pg import one, present, snapshot, where
-from world import MS, until
+from pg import REFUSAL, answer, one, present, snapshot, where
+from world import MS, World, until, verdict
 
 STAMPED = "SELECT count(*) FROM entries JOIN spanclock.commits USING (txn)"
 
@@ -141,3 +142,19 @@ def go_back_to_backup(server, copy_back, loses_commit):
             copy_back(path, backup[path])
     server.start()
     return at, shown
+
+
+def judge_idle_gap(world: World, server, db: psycopg.Connection) -> NoReturn:
+    """After a last commit the database idles for 13 s, and its server crashes and starts again.
+    The restart's gap must leave a snapshot from 5 s before the crash."""
+    db.execute("INSERT INTO entries VALUES (1)")
+    time.sleep(8)
+    at = world.now("h1")[1]
+    time.sleep(5)
+    stopped = world.now("h1")[1]
+    server.crash()
+    server.start()
+    db = server.connect()
+    said = answer(db, at)
+    early_s = (stopped - one(db, "SELECT max(after_ns) FROM spanclock.gaps")) / 1e9
+    verdict(said == REFUSAL, f"a snapshot gave {said}: the gap begins {early_s:.1f} s early")

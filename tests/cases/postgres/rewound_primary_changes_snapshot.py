@@ -14,9 +14,7 @@ from world import until, verdict
 
 control = sys.argv[1:] == ["control"]
 HAS_IT = "SELECT count(*) FROM pg_stat_replication WHERE flush_lsn >= %s"
-# A rewound server needs the WAL that its source wrote during the rewind, and this source is then
-# lost. So the closer, which writes some each second, gets no worker.
-SETTINGS = "wal_log_hints = on", "wal_keep_size = 256MB", "max_worker_processes = 0"
+SETTINGS = "wal_log_hints = on", "wal_keep_size = 256MB"
 wrong = []
 
 with databases() as (world, server):
