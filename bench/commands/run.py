@@ -74,7 +74,7 @@ def operate(program: str, folder: Path) -> dict[str, list[float]]:
 
 
 def main(programs: str, *sizes: str) -> None:
-    sizes = sizes or ("3:1", "50:100")
+    sizes = sizes or ("3:1", "50:100", "255:1000")
     columns = []
     for size in sizes:
         with tempfile.TemporaryDirectory() as folder:

@@ -66,7 +66,7 @@ def main() -> int:
         takeovers = cluster.administer("status")["epoch"] - epoch
     ratio = max(row[n] / figures["none"][n] for row in figures.values() for n in (0, 2))
     print(f"{takeovers} takeovers; the median and p99.9 are at most {ratio:.2f} times the idle")
-    return 0 if ratio <= 4 else 1
+    return 0 if ratio <= 2 else 1
 
 
 if __name__ == "__main__":
