@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Judges a run of story.py, and prints each scope's widths in each phase of its story.
 
-RESULTS are the folders of all machines. It exits 1 if a read was wrong or a record is missing.
+RESULTS are the folders of all machines. It exits 4 if a read was wrong, or 1 if a record is
+missing.
 """
 
 import argparse
@@ -186,7 +187,7 @@ def main() -> int:
             print(name)
             print_causes(machines, begin, end)
         print_periods(machines, story["duration_s"])
-    return int(wrong > 0 or len(machines) != len(story["machines"]))
+    return 4 if wrong else int(len(machines) != len(story["machines"]))
 
 
 if __name__ == "__main__":

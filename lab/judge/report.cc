@@ -1,4 +1,5 @@
 #include "judge/report.h"
+#include "judge/severity.h"
 
 #include <algorithm>
 #include <fstream>
@@ -134,7 +135,7 @@ int publish(const Report& report, const std::string& json_path) {
     fmt::print(stderr, "can't write {}: check that its folder exists and is writable\n", json_path);
     return 2;
   }
-  return report.passed() ? 0 : 1;
+  return static_cast<int>(worst_of(report.failures));
 }
 
 }  // namespace sc::lab

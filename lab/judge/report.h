@@ -148,7 +148,7 @@ std::string to_text(const Report& report);
 std::string to_json(const Report& report);
 
 // Prints the summary, writes the JSON unless the path is empty, and returns the exit code:
-// 0 if everything held, 1 if not, 2 if the file can't be written.
+// the worst failure's `Severity`, or 2 if the file can't be written.
 int publish(const Report& report, const std::string& json_path);
 
 }  // namespace sc::lab

@@ -23,23 +23,24 @@ struct Arguments {
   std::string json;
 };
 
-int exit_code_of(const Result<bool>& passed) {
-  if (passed) return *passed ? 0 : 1;
-  fmt::print(stderr, "spanclock-lab: {}\n", passed.error());
+int exit_code_of(const Result<Severity>& worst) {
+  if (worst) return static_cast<int>(*worst);
+  fmt::print(stderr, "spanclock-lab: {}\n", worst.error());
   return 2;
 }
 
-Result<bool> record_machine(const Arguments& arguments) {
+Result<Severity> record_machine(const Arguments& arguments) {
   const auto save = [&](const MachineRecord& record) {
     return replace_file(arguments.record, encode(record), Sync::none).map([&] {
-      return std::ranges::all_of(record.scopes.all, &ScopeRecord::sound);
+      return std::ranges::all_of(record.scopes.all, &ScopeRecord::sound) ? Severity::none
+                                                                         : Severity::wrong;
     });
   };
   // A misspelt folder should not cost a whole run.
-  return save({}).and_then([&](bool) { return run_machine(arguments.machine); }).and_then(save);
+  return save({}).and_then([&](Severity) { return run_machine(arguments.machine); }).and_then(save);
 }
 
-Result<bool> give_verdict(const Arguments& arguments) {
+Result<Severity> give_verdict(const Arguments& arguments) {
   std::vector<MachineRecord> records;
   for (const std::string& path : arguments.records) {
     const auto content = read_file(path);
@@ -54,9 +55,9 @@ Result<bool> give_verdict(const Arguments& arguments) {
   for (const auto& [site, from, to] : arguments.excused) excused.push_back({site, from, to});
   const FleetVerdict verdict = judge_machines(records, excused, scaled(1ms, arguments.limit_ms));
   fmt::print("{}", verdict.text);
-  if (arguments.json.empty()) return verdict.passed;
+  if (arguments.json.empty()) return verdict.worst;
   return replace_file(arguments.json, as_bytes(verdict.json), Sync::none).map([&] {
-    return verdict.passed;
+    return verdict.worst;
   });
 }
 

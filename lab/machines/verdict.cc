@@ -195,6 +195,7 @@ FleetVerdict judge_machines(const std::vector<MachineRecord>& records,
   verdict.passed = verdict.passed && start_ms <= to_ms(limit);
   verdict.text += fmt::format("the widest read before that: {:.3f} ms\n", start_ms);
   json["widest_at_start_ms"] = start_ms;
+  if (!verdict.passed) verdict.worst = total.sound() ? Severity::limit : Severity::wrong;
   verdict.text += verdict.passed ? "PASSED\n" : "FAILED\n";
   json.update({{"passed", verdict.passed},
                {"order_violations", total.order_violations},

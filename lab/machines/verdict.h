@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "judge/severity.h"
 #include "machines/record.h"
 
 namespace sc::lab {
@@ -18,6 +19,7 @@ struct Excused {
 
 struct FleetVerdict {
   bool passed = false;
+  Severity worst = Severity::none;
   std::string text;
   std::string json;
 };

@@ -33,9 +33,6 @@ SwarmResult run_swarm(const SwarmOptions& options);
 // The scenario of a seed. If it fails, without each fault that the failure doesn't need.
 std::string explain_seed(uint64_t seed);
 
-// Whether it is of an answer that was wrong, and not of one that was wide, late or missing.
-bool is_wrong_answer(const std::string& failure);
-
 // The start of a failure's text, up to its figures.
 std::string kind_of_failure(const std::string& failure);
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "judge/severity.h"
 #include "sim/swarm.h"
 
 namespace sc::lab {
@@ -36,11 +37,13 @@ int swarm(const SwarmArguments& arguments) {
     std::cout << fmt::format("known: {} seeds, first {}: {}\n", seeds.size(), *seeds.begin(), kind);
   std::map<std::pair<bool, std::string>, std::vector<uint64_t>> by_kind;
   size_t wrong = 0;
+  Severity worst = Severity::none;
   for (const auto& [seed, failures] : result.failures) {
-    const auto found = std::ranges::find_if(failures, is_wrong_answer);
+    const auto found = std::ranges::find(failures, Severity::wrong, severity_of);
     const bool is_wrong = found != failures.end();
     by_kind[{is_wrong, kind_of_failure(is_wrong ? *found : failures.front())}].push_back(seed);
     wrong += is_wrong ? 1 : 0;
+    worst = std::max(worst, worst_of(failures));
   }
   for (const auto& [kind, seeds] : by_kind) {
     std::cout << fmt::format("FAILED: {} seeds, first {}: {}{}\n", seeds.size(), seeds.front(),
@@ -54,7 +57,7 @@ int swarm(const SwarmArguments& arguments) {
                            arguments.options.seeds, wrong, result.failures.size() - wrong);
   std::cout << fmt::format("For a failing seed's scenario file: spanclock-lab swarm --show {}\n",
                            result.failures.begin()->first);
-  return 1;
+  return static_cast<int>(worst);
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ RUNNERS = {
     ".toml": ["build/bin/spanclock-lab", "sim", "--quiet"],
 }
 OUTCOMES = {0: "right", 1: "wrong", 2: "no scene", LATE: "late or wide"}
+LAB_OUTCOMES = OUTCOMES | {3: "wrong", 4: "wrong"}  # lab/judge/severity.h
 TIMEOUT_S = 400
 # Two play four hours as fast as the machine can, and one compiles the library. Each has passed
 # TIMEOUT_S on a busy machine.
@@ -98,7 +99,8 @@ def play(case: Path, control: bool) -> tuple[str, str]:
         stderr=subprocess.STDOUT,
     )
     raised = done.returncode == 1 and "Traceback (most recent call last)" in done.stdout
-    return "error" if raised else OUTCOMES.get(done.returncode, "error"), done.stdout.strip()
+    outcomes = LAB_OUTCOMES if case.suffix == ".toml" else OUTCOMES
+    return "error" if raised else outcomes.get(done.returncode, "error"), done.stdout.strip()
 
 
 def main() -> int:

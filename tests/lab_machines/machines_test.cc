@@ -81,6 +81,7 @@ TEST(Verdict, DisorderInANarrowerScopeCountsUnderTheSameKeyAndIsNeverExcused) {
   record.scopes[Scope::site] = ending_with(around(-1s));
   const FleetVerdict verdict = judge_machines({record}, {{"east", 100, 101}}, 5ms);
   EXPECT_FALSE(verdict.passed);
+  EXPECT_EQ(verdict.worst, Severity::wrong);
   EXPECT_THAT(verdict.json, HasSubstr(R"("order_violations":1)"));
 }
 

@@ -103,7 +103,7 @@ TEST_F(Lab, ADaemonThatDiesByItselfFailsTheRun) {
   });
   ASSERT_NE(agent, children.end());
   kill(*agent, SIGKILL);
-  EXPECT_EQ(lab.wait().code, 1);
+  EXPECT_EQ(lab.wait().code, 3);
   EXPECT_THAT(output(), HasSubstr("ended by itself, with signal 9"));
 }
 

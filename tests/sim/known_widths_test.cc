@@ -6,8 +6,8 @@
 #include <filesystem>
 #include <set>
 
+#include "judge/severity.h"
 #include "sim/simulation.h"
-#include "sim/swarm.h"
 
 namespace sc::lab {
 namespace {
@@ -63,8 +63,8 @@ TEST(KnownWidths, TheSwarmTellsWrongAnswersFromWidths) {
                         .value())
         .failures;
   };
-  EXPECT_TRUE(is_wrong_answer(failures("unmasked-server-jumps").at(0)));
-  EXPECT_FALSE(is_wrong_answer(failures("sites-twenty-ms-apart").at(0)));
+  EXPECT_EQ(severity_of(failures("unmasked-server-jumps").at(0)), Severity::wrong);
+  EXPECT_EQ(worst_of(failures("sites-twenty-ms-apart")), Severity::limit);
 }
 
 }  // namespace
