@@ -132,7 +132,7 @@ def trial(folder: Path, command: str, bugs: list[str], tries: int) -> int:
         if stuck := [bug for bug in bugs if codes[bug] == TIMED_OUT]:
             print(f"timed out with the bugs {stuck}: {variant}")
             return 1
-        if not (bugs := [bug for bug in bugs if codes[bug] == 0]):
+        if not (bugs := [bug for bug in bugs if codes[bug] in (0, LATE)]):  # lateness is no catch
             return 0
     print(*(f"[{bug}] is not caught by: {command}" for bug in bugs), sep="\n")
     return 1
