@@ -74,7 +74,10 @@ Step Eras::outlook(const Frame& last, const Quorum& quorum, LocalTime now) const
 
 History Eras::begin(const Frame& last, const BeginEra& step, const Quorum& quorum) const {
   const Stall stall = quorum.stall();
-  const uint64_t known = std::max({last.era.id, era_.id, stall.floor.era.id, stall.hosts.era});
+  uint64_t known = std::max({last.era.id, era_.id, stall.floor.era.id, stall.hosts.era});
+  // At feature level 4 a scope numbered its own eras.
+  for (const ScopeEntry& entry : quorum.scopes().entries)
+    known = std::max(known, entry.floor.era.id);
   return {.frame = {.era = quorum.roster()->settings.era(std::max(quorum.epoch(), known + 1))},
           .not_before = step.start};
 }
