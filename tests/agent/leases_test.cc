@@ -168,6 +168,26 @@ TEST_F(Leases, AResumeIsNoJumpOfTheHost) {
   EXPECT_LT(held(hosts[0]).unbroken_since, resumed + 20ms);
 }
 
+// A span that was set aside keeps its expiry, also through a restart.
+TEST_F(Leases, ALeaseThatLapsedWhileItWasSetAsideIsNoJumpInANewEra) {
+  start_in_a_cut(2 * kEra.refuse);
+  for (FakeServer& server : servers) server.up = false;
+  for (FakeHost& host : hosts) host.wall_steps += 1ms;
+  run(1s);
+  ASSERT_TRUE(hosts[0].agent.report().untested);
+  restart(hosts[0]);
+  run(12s);
+  for (FakeServer& server : servers) {
+    server.up = true;
+    server.era.id = 2;
+    server.error = 1h;
+  }
+  heal();
+  run(3s);
+  EXPECT_EQ(hosts[0].agent.published().era_of(Scope::site).id, 2);
+  EXPECT_EQ(total(&AgentCounts::jumps), 0);
+}
+
 // Otherwise the hosts that contradicted a vote would have no say in the next.
 TEST_F(Leases, AChallengedHostKeepsItsVoteThroughAResume) {
   for (FakeServer& server : servers) server.up = false;

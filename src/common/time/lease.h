@@ -18,6 +18,11 @@ inline constexpr Duration kLease = 10s;
 // is not live may be of another time, and no edge of a leased span may enter a base span.
 inline bool is_live(const Span& leased, ClusterTime expiry) { return leased.latest <= expiry; }
 
+// Whether programs may read a span. A leased one has an expiry, and a base span has none.
+inline bool can_be_read(const Span& span, const Era& era, std::optional<ClusterTime> expiry) {
+  return span.half_width() <= era.refuse && (!expiry || is_live(span, *expiry));
+}
+
 struct Leased {
   Estimate estimate;
   ClusterTime expiry;
@@ -46,5 +51,9 @@ struct HeldLease {
 
   bool operator==(const HeldLease&) const = default;
 };
+
+inline std::optional<ClusterTime> expiry_of(const std::optional<HeldLease>& lease) {
+  return lease ? std::optional{lease->expiry} : std::nullopt;
+}
 
 }  // namespace sc

@@ -97,7 +97,8 @@ struct Untested {
   PerScope<Era> eras;
   PerScope<bool> era_outlived;  // a server was still in that era afterwards
   PerScope<std::optional<Edges>> scopes;
-  PerScope<ClusterTime> since;  // the lower edge at the last test before that
+  PerScope<ClusterTime> since;                    // the lower edge at the last test before that
+  PerScope<std::optional<ClusterTime>> expiries;  // of those that are leased
 
   // The rest is in ScopeNotes.
   void fields(auto& visit) {
@@ -111,10 +112,11 @@ struct SpanTest {
   Estimate answer;  // neither of its edges is from before then
 };
 
-// No agent may have seen a jump forward before the host's last reboot. But a read of that boot has
-// a half-width of at least `drift_ppm` of the way from `to()` to its lower edge.
+// A host that reboots, or is resumed from an image, may know nothing of a jump forward before that.
+// But a read from then has a half-width of at least `drift_ppm` of the way from `to()` to its lower
+// edge.
 struct Reboot {
-  ClusterTime from;  // this boot's first span
+  ClusterTime from;  // its first span afterwards
   uint32_t length_ms = 0;
   uint16_t drift_ppm = 0;
 
@@ -173,7 +175,7 @@ struct AgentReport {
   // Syncs have tested the reads up to this, apart from `untested`. Not noted before release 0.6.0.
   std::optional<LocalTime> tested;
   PerScope<std::optional<SpanTest>> tests;  // the last in each scope; not on the page
-  PerScope<std::optional<Reboot>> reboots;  // its daemon fills these in
+  PerScope<std::optional<Reboot>> reboots;  // its daemon fills in each list's first
   bool knows_wall_rate = false;             // and this, which is as in ServerStatus
 
   Duration expected_in(Scope scope) const { return expected.value_or(kPromisedInEachScope)[scope]; }
