@@ -144,8 +144,6 @@ TEST(ColdHosts, AskAMemberThatTheSteererDoesNotHear) {
   ManySeeds world;
   const ServerId sound = world.leave_one_sound().member.id();
   for (FakeServer& server : world.servers) server.unheard = {sound};
-  // A contact is not asked, so the directories must name other servers of that site.
-  world.servers[33].anchor = world.servers[34].anchor = true;
   world.start_hosts();
   EXPECT_EQ(world.run(1s).wrong, 0);
 }
@@ -154,7 +152,6 @@ TEST(ColdHosts, AskTheMembersOnceAServerWithoutASteererOffersTime) {
   for (const Duration timeless : {0ms, 100ms}) {
     ManySeeds world;
     world.leave_one_sound();
-    world.servers[33].anchor = world.servers[34].anchor = true;
     for (FakeServer& server : world.servers) {
       server.unheard.reset();
       server.has_time = timeless == 0ms;
@@ -164,6 +161,51 @@ TEST(ColdHosts, AskTheMembersOnceAServerWithoutASteererOffersTime) {
     for (FakeServer& server : world.servers) server.has_time = true;
     EXPECT_EQ(world.run(1s).wrong, 0) << timeless.count();
   }
+}
+
+TEST(ColdHosts, AskSeedsThatAreTheirContactsOrServers) {
+  for (const char* site : {"a", "b"}) {
+    World world;
+    world.add_servers("a", 4);
+    world.add_servers(site, 1);
+    for (FakeServer& server : world.servers) server.error = 1s;
+    world.servers.back().error = 0s;
+    world.servers.back().changes = {4, 4};
+    world.add_hosts("a", kHosts);
+    world.set_seeds({0, 4});
+    EXPECT_EQ(world.run(1s).wrong, 0) << site;
+  }
+}
+
+// The last server has just gone over to the cluster, and the strays have yet to miss it.
+TEST(ColdHosts, TakeNoReportFromBeforeTheyBeganToAsk) {
+  for (const std::optional<Duration> age : {std::optional<Duration>{300ms}, {30s}, {}}) {
+    ManySeeds world;
+    const ServerId sound = world.leave_one_sound().member.id();
+    for (FakeServer& server : world.servers) server.heard_within = age;
+    world.start_hosts();
+    EXPECT_EQ(world.run(300ms).wrong, 0);
+    for (FakeServer& server : world.servers) server.unheard = {sound};
+    EXPECT_EQ(world.run(3s).wrong, 0);
+  }
+}
+
+TEST(ColdHosts, WaitForALaterReportRatherThanAskManySeeds) {
+  ManySeeds world;
+  for (FakeServer& server : world.servers) server.heard_within = 150ms;
+  world.start_hosts();
+  EXPECT_LE(world.run(350ms).requests, 7 * kHosts);
+  EXPECT_TRUE(healthy(world.run(1s)));
+  EXPECT_LE(world.requests_to_other_sites(), kHosts);
+}
+
+TEST(ColdHosts, AskTheSeedsIfNoReportIsDated) {
+  ManySeeds world;
+  for (FakeServer& server : world.servers) server.heard_within.reset();
+  world.start_hosts();
+  world.run(1300ms);
+  EXPECT_TRUE(healthy(world.run(1s)));
+  EXPECT_GE(world.requests_to_other_sites(), 32 * kHosts);
 }
 
 TEST(ColdHosts, AskASeedOutsideTheRoster) {

@@ -16,29 +16,43 @@ double unevenness(World& world, Duration length) {
          static_cast<double>(seen.requests);
 }
 
-TEST(Polling, AColdHostReadsAfterTwoRoundTrips) {
+TEST(Polling, AColdHostWithOneSeedReadsAfterTwoRoundTrips) {
   World world;
   world.add_servers("a", 5);
   world.add_hosts("a", 100);
+  world.set_seeds({0});
   EXPECT_EQ(world.run(1ms).requests, 300);
   EXPECT_EQ(world.hosts_in(AgentState::synced), 100);
 }
 
+TEST(Polling, AColdHostAsksEachOtherSeedOnce) {
+  World world;
+  world.add_servers("a", 5);
+  world.add_hosts("a", 100);
+  EXPECT_EQ(world.run(1ms).requests, 500);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), 100);
+}
+
+// That is 100 ms to find a seed, and three tries of the others.
 TEST(Polling, AColdHostReadsSoonDespiteDeadSeeds) {
   World world;
   world.add_servers("a", 5);
   world.servers[0].up = world.servers[1].up = false;
   world.add_hosts("a", 200);
-  world.run(100ms);
+  world.run(400ms);
   EXPECT_EQ(world.hosts_in(AgentState::synced), 200);
 }
 
-TEST(Polling, TwentyThousandColdHostsReadWithinATenthOfASecond) {
+TEST(Polling, TwentyThousandColdHostsReadWithinATenthOfASecondOfTheReportOnTheirSeeds) {
   World world;
   world.add_servers("a", 12);
-  for (FakeServer& server : world.servers) server.cost = 6us;
+  for (FakeServer& server : world.servers) {
+    server.cost = 6us;
+    server.unheard.emplace();
+    server.heard_within = 100ms;
+  }
   world.add_hosts("a", 20'000);
-  const Seen seen = world.run(100ms);
+  const Seen seen = world.run(300ms);
   EXPECT_EQ(world.hosts_in(AgentState::synced), 20'000);
   EXPECT_LT(seen.requests, 6 * 20'000);
 }

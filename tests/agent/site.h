@@ -24,6 +24,7 @@ struct Site : World {
     if (level != kFoundingLevel)
       change_settings([&](Settings& settings) { settings.feature_level = level; });
     add_servers("a", server_count);
+    for (FakeServer& server : servers) server.unheard.emplace();
     add_hosts("a", host_count);
     run(1s);
   }

@@ -278,6 +278,8 @@ void World::answer(const Packet& request, Duration arrived) {
   service.challenges = server.challenges;
   service.outage = server.outage;
   service.unheard = server.unheard;
+  if (server.heard_within) service.heard_since = ticks - *server.heard_within;
+  service.forks = server.forks;
   service.changes = server.changes;
   service.utc = server.utc;
   ReplyBuffer buffer;

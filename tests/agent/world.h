@@ -28,6 +28,8 @@ struct FakeServer {
   PerScope<Challenge> challenges;
   Outage outage;
   std::optional<std::vector<ServerId>> unheard;  // as in Service
+  std::optional<Duration> heard_within = 0ns;    // the others have answered the steerer
+  Forks forks;
   ChangeCount changes;
   std::shared_ptr<const Roster> own_roster;  // if it has an older one
   Era era = kEra;

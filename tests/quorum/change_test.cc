@@ -104,7 +104,7 @@ TEST(Change, ItsReceiptsFitTheLargestHeartbeat) {
                               .unheard = Bytes(kMostServers / 8),
                               .receipts = {{std::vector<quorum::Receipt>(quorum::kMostReceipts)}},
                               .quiet = Bytes(kMostServers / 8)};
-  heartbeat.head.history.branches.resize(quorum::kMostBranches);
+  heartbeat.head.history.branches.resize(kMostBranches);
   heartbeat.head.history.ancestry = 1;
   std::ranges::generate(heartbeat.head.payload, Random{1});  // so that it can't be compressed
   EXPECT_LE(quorum::Packed(heartbeat).datagrams.size(), kMostFragments);

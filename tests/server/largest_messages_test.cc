@@ -73,7 +73,7 @@ TEST(LargestMessages, AHeartbeatFitsItsFragments) {
                               .unheard = Bytes(kMostServers / 8),
                               .receipts = {{std::vector<quorum::Receipt>(quorum::kMostReceipts)}},
                               .quiet = Bytes(kMostServers / 8)};
-  heartbeat.head.history.branches.resize(quorum::kMostBranches);
+  heartbeat.head.history.branches.resize(kMostBranches);
   EXPECT_LE(quorum::Packed(fullest(heartbeat)).datagrams.size(), kMostFragments);
 }
 
@@ -81,7 +81,7 @@ TEST(LargestMessages, AVoteAndAnAckFitWithTheirWatch) {
   Watch watch;
   watch.readers.resize(kEnoughHosts);
   quorum::VoteReply vote{.newer = {{.payload = noise(kLargestPayload)}}, .watch = watch};
-  vote.newer->history.branches.resize(quorum::kMostBranches);
+  vote.newer->history.branches.resize(kMostBranches);
   EXPECT_LE(quorum::Packed(fullest(vote)).datagrams.size(), kMostFragments);
   EXPECT_EQ(quorum::Packed(fullest(quorum::Ack{.stall = {{watch}}})).datagrams.size(), 1);
 }

@@ -247,6 +247,9 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   }
   if (!reaches(offsetof(PageLayout, fourth))) return contents;
   const ThirdPart* third = &file_->at<const PageLayout>()->third;
+  const HistoryRecord history = third->history.load().value;
+  if (history.checksum == checksum_of(history) && history.cluster == named->cluster)
+    contents.history = history.memory;
   const ScopeMemoryRecord more = third->memory.load().value;
   if (more.checksum != checksum_of(more) || more.memory == ScopeMemory{}) return contents;
   contents.scope_memory = more.memory;

@@ -14,7 +14,7 @@
 namespace sc {
 
 inline constexpr uint64_t kPageMagic = 0x4b434c434e415053;  // "SPANCLCK"
-inline constexpr uint32_t kPageVersion = 7;
+inline constexpr uint32_t kPageVersion = 8;
 // A later format only adds to the page, so a library that knows this one can still read it.
 inline constexpr uint32_t kOldestPageVersion = 1;
 
@@ -116,6 +116,12 @@ struct ScopeMemoryRecord {
   uint64_t checksum = 0;
 };
 
+struct HistoryRecord {
+  uint64_t cluster = 0;
+  HistoryMemory memory{};
+  uint64_t checksum = 0;
+};
+
 struct Notes {
   ClockOptions clock;
   Bytes agent;
@@ -170,7 +176,9 @@ struct ThirdPart {
   std::array<Twin<DoubtsRecord>, 2> doubts;  // the region's and the site's
   Twin<ScopeMemoryRecord> memory;
   std::array<Companion<TermsRecord>, 2> terms;  // from format 7 on
-  std::array<uint8_t, 4096 - sizeof doubts - sizeof memory - sizeof terms - 8> spare;
+  Twin<HistoryRecord> history;                  // from format 8 on
+  std::array<uint8_t, 4096 - sizeof doubts - sizeof memory - sizeof terms - sizeof history - 8>
+      spare;
   uint64_t unused;  // format 6 had its `end` here
 };
 

@@ -284,6 +284,13 @@ void PageWriter::write_scope_memory(const ScopeMemory& memory) {
   place.store(record);
 }
 
+void PageWriter::write_history(uint64_t cluster, const HistoryMemory& memory) {
+  Twin<HistoryRecord>& place = file_->at<PageLayout>()->third.history;
+  HistoryRecord record{cluster, memory};
+  record.checksum = checksum_of(record);
+  if (place.load().value.checksum != record.checksum) place.store(record);
+}
+
 void PageWriter::publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset) {
   UtcRecord record{cluster,
                    era.id,

@@ -28,6 +28,8 @@ inline constexpr size_t kLargestNotes = 1312;
 using PageMemory = std::array<uint8_t, 64>;
 // More of that, where scopes have their own steerers. Zeros elsewhere.
 using ScopeMemory = std::array<uint8_t, 248>;
+// And the history of the roster's changes that it goes by.
+using HistoryMemory = std::array<uint8_t, 88>;
 
 // `path`, or if that is empty $SPANCLOCK_PAGE, or else the default.
 std::string page_path(const std::string& path);
@@ -63,6 +65,7 @@ struct PageContents {
   std::optional<UtcOffset> utc;              // of the cluster's slot
   PerScope<DoubtList> doubts;                // each may lack its slot's own window
   std::optional<ScopeMemory> scope_memory;
+  std::optional<HistoryMemory> history;         // absent if no agent since format 8 has left one
   std::optional<LocalTime> watched;             // see PageWriter::publish_watch
   std::optional<PerScope<MarginList>> margins;  // absent if the agent is from before format 7
 
@@ -111,6 +114,7 @@ class PageWriter {
   void publish_doubts(const PageScopes& scopes, Scope scope, const DoubtList& doubts);
   void publish_margins(uint64_t cluster, const PerScope<MarginList>& margins);
   void write_scope_memory(const ScopeMemory& memory);
+  void write_history(uint64_t cluster, const HistoryMemory& memory);
   // It names its timescale and never goes wrong with age, so it needn't keep step with the slots.
   void publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset);
   // The sum of the wall clock's steps, after the slots that cover them.

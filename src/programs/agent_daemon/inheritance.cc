@@ -90,6 +90,9 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
                           .tested = report.tested};
   HostMemory& memory = inheritance.published.memory;
   Decoder{left.memory}(memory);
+  // An agent of an earlier format leaves the history as it finds it, even as it forgets the
+  // changes.
+  if (left.history && memory.saved_changes > 0) Decoder{*left.history}(memory.history);
   Untested untested = report.untested.value_or(Untested{});
   for (const Scope scope : kScopes) {
     untested.since[scope] = in_scope({1, untested.since.cluster(), {}}, scope).from;

@@ -32,13 +32,13 @@ void WarmUp::review(const Look& span, const Finder& finder, Schedule& schedule, 
   const bool queued = is_a_queue(hop);
   const bool past_promise =
       half_width + (hop > kLongestLocalHop ? kLongestLocalHop : 0ns) > kPromisedHalfWidth;
-  // Silence is no sign that the queues are gone.
+  // Silence is no sign that the queues are gone, and one quick reply doesn't mend the span.
   // Nor is the want of a pace, since servers don't see one on the host's own machine.
   const bool even = path_is_regular(pool, schedule, drift);
   const bool unsteady = !finder.is_away() && hop > kPromisedHalfWidth / 2 &&
                         pool.usual_trip() > kLongestLocalHop && !even;
   const bool draining = past_promise && (pool.pace() > 0ns || unsteady ||
-                                         (queued && pool.good(finder.ballot()) == 0));
+                                         (queued && pool.good(finder.ballot()) < pool.needed()));
   // A full queue delays all packets alike, so equal round trips don't show that there is none.
   const bool regular = even && !(queued && half_width > kPromisedHalfWidth);
   const bool met = !queued && hop <= std::max(mark + drift, kShortHop);

@@ -11,6 +11,8 @@
 namespace sc {
 namespace {
 
+constexpr Duration kQueueOfACrowd = 2ms;
+
 // In a remote read, the lower edge holds at the read's end and the upper at its start. So a wait in
 // the server's queue makes them narrower than its own span, and may cross them. But a new era waits
 // only until no span of the last can be read, so one that is past the limit must bear out no edge
@@ -122,13 +124,22 @@ void Ballot::on_departure(uint64_t nonce, LocalTime sent) {
 
 std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime received, bool inquired,
                                                std::span<const Address> seeds,
-                                               const std::function<Staying()>& choose) {
+                                               const std::function<Staying()>& choose,
+                                               std::optional<Address> seed) {
   const std::optional<VoterId> asked = awaiting(reply.nonce);
-  if (!asked && !inquired && !trust_.take_inquiry(reply)) return std::nullopt;
+  const std::optional<LocalTime> sent = asked ? find_in(voters_, reply.nonce, &Voter::nonce)->sent
+                                              : trust_.take_report_request(reply.nonce);
+  if (!sent && !inquired && !trust_.take_inquiry(reply)) return std::nullopt;
   const auto before = std::pair{trust_.revision(), scopes_};
   const bool stray = trust_.is_stray(reply);
+  if (trust_.yield_to(reply)) {
+    // Those were counts of another history, and any directory of this one is to take their place.
+    home_.changes = 0;
+    for (Edition& other : others_) other.changes = 0;
+  }
   Receipt receipt{.verdict = trust_.admit(reply, asked ? asked->server : 0, received),
                   .stray = stray && reply.own_scopes};
+  receipt.exposed = !stray && trust_.exposes_giver(reply, received);
   home_.hear(reply);
   for (Edition& other : others_) other.hear(reply);
   // The directory comes first, since it may change the server, the scope or the floor.
@@ -139,7 +150,8 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
     if (!directory->servers.empty() && reply.roster_saved())
       trust_.on_floor({directory->site, directory->floor, reply.roster_version});
     if (staying && directory->site == site_) trust_.compare(*directory, seeds);
-    trust_.take_report(directory->seeds, seeds);
+    if (seed) trust_.hear_seed(*seed);
+    trust_.take_report(directory->seeds, seeds, sent, received, most_seeds_to_ask(reply));
     if (reply.roster_version == home_.roster_version || home_.precedes_roster_of(reply))
       trust_.on_newest(*directory);
   }
@@ -159,6 +171,12 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
       receipt.verdict == Verdict::used && (reading_ ? trust_.takes_votes() : trust_.ready());
   if (receipt.usable) cast(*voter, reply, received, receipt);
   return receipt;
+}
+
+// Asking the seeds is quicker than a later report, and a program waits for a remote read.
+size_t Ballot::most_seeds_to_ask(const HostReply& reply) const {
+  if (reply.pace_us > 0 || Duration{reply.queued_ns} > kQueueOfACrowd) return 0;
+  return reading_ ? kMostSeedHashes : kSeedsOfASite;
 }
 
 void Ballot::adopt(const HostReply& reply, const Directory& directory,
@@ -232,6 +250,7 @@ void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received
   }
   votes_.reserve(votes_.size() + 1);  // no more, since one process may hold a million agents
   votes_.push_back(vote);
+  trust_.note_vote(reply, received);
   if (trust_.memory().leases) end_lapsed_votes();
 }
 

@@ -105,6 +105,7 @@ class Ballot {
     bool listed = false;   // its directory was taken
     bool doubts_roster = false;     // it would have voted, but for Trust's rule 5
     bool floor_disproved = false;   // just now
+    bool exposed = false;           // it shows that the host's span came from strays
     std::optional<Duration> floor;  // that its vote rests on; none if this exchange beat it
   };
   // To take the directory of a reply that Trust has seen: which known servers of its site stay.
@@ -125,9 +126,11 @@ class Ballot {
   void on_departure(uint64_t nonce, LocalTime sent);
   // Takes an authentic reply. Nothing if it is late, a duplicate or a replay. `inquired`: it has
   // the nonce of one of the caller's own inquiries, and so may give a directory, but no vote.
+  // `seed` sent it, if that is known.
   std::optional<Receipt> receive(HostReply& reply, LocalTime received, bool inquired,
                                  std::span<const Address> seeds,
-                                 const std::function<Staying()>& choose);
+                                 const std::function<Staying()>& choose,
+                                 std::optional<Address> seed = {});
   // Raises a vote's upper edges by `padding`. Late packets may explain `slack` of its half-widths.
   const News& allow_for_lateness(VoterId who, Duration padding, Duration slack);
 
@@ -191,6 +194,7 @@ class Ballot {
   bool servers_disprove_floor(SiteId site) const;
   // True if this reply is the first to do so, by its round trip or by its server's word.
   bool disproves_floor(Voter& voter, const HostReply& reply, LocalTime received);
+  size_t most_seeds_to_ask(const HostReply& reply) const;
   void adopt(const HostReply& reply, const Directory& directory,
              const std::vector<ServerId>& staying);
   void dismiss(const auto& goes);

@@ -15,6 +15,11 @@ constexpr uint32_t kTries = 3;
 constexpr Duration kBetweenTries = 60ms;
 constexpr Duration kBetweenLaterInquiries = 5s;
 constexpr Duration kAfterAnAnswer = 1min;  // from all of them
+// A host waits so long for a later report on its seeds, and asks for one kTries times at least.
+constexpr Duration kPatienceForReport = 1s;
+constexpr Duration kReportsAgeVaries = 50ms;
+// Servers listen for longer before they act on `recover`, and refuse it if any host has new frames.
+constexpr Duration kFramesOutliveNoRecover = 2s;
 // More versions of the roster than can pass between two replies of one server.
 constexpr size_t kMostLayouts = 16;
 
@@ -33,6 +38,7 @@ Duration span_life(const Era& era) {
 void Trust::resume(const HostMemory& memory, const PerScope<Era>& eras,
                    const PerScope<ScopeId>& ids, LocalTime now) {
   memory_ = memory;
+  known_ = KnownHistory{memory.history};
   eras_ = eras;
   ids_ = ids;
   rates_ = loosest_rates(eras);
@@ -102,6 +108,44 @@ void Trust::note_leases(const Era& era) {
   memory_.own_scopes = memory_.leases = true;
 }
 
+bool Trust::is_stray(const HostReply& reply) const {
+  const KnownHistory::Kinship kinship = known_.kinship_of(reply);
+  return kinship == KnownHistory::Kinship::holds ? reply.changes.held < memory_.saved_changes
+                                                 : kinship == KnownHistory::Kinship::stray;
+}
+
+bool Trust::yield_to(HostReply& reply) {
+  if (known_.kinship_of(reply) != KnownHistory::Kinship::prevails) return false;
+  // The server may have counted only the changes that it took to be common.
+  const ChangeHistory& history = reply.directory.value().history.value();
+  reply.changes = {history.changes, history.saved, reply.changes.epoch};
+  known_ = {};
+  memory_.saved_changes = memory_.heard.changes = memory_.era_changes = 0;
+  if (giver_) giver_->overruled = true;
+  return true;
+}
+
+void Trust::note_vote(const HostReply& reply, LocalTime now) {
+  if (reply.offer != Offer::time) return;
+  giver_ = {reply.changes, reply.steered() ? std::optional{now} : std::nullopt};
+}
+
+// A server that lacks a change may only be behind, and then its time was true. But every later
+// epoch holds a saved change, and no frames outlive a `recover`. While the reply's own cluster has
+// no frames, it may need the host's span, which then is the only time there is.
+bool Trust::exposes_giver(const HostReply& reply, LocalTime now) {
+  if (!giver_ || !reply.in_touch() || reply.outage.cause != Outage::Cause::none) return false;
+  const bool lacked = giver_->changes.held < reply.changes.saved;
+  const bool went_on = giver_->changes.epoch > reply.changes.epoch ||
+                       (known_.history().forced_in > giver_->changes.epoch && giver_->steered &&
+                        !passed(kFramesOutliveNoRecover, *giver_->steered, now));
+  if (!giver_->overruled && !(lacked && went_on)) return false;
+  giver_.reset();
+  exposed_ = now;
+  ++revision_;
+  return true;
+}
+
 Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
   for (const Scope scope : kScopes) {
     if (reply.times[scope].lease) note_leases(reply.era_of(scope));
@@ -118,10 +162,12 @@ Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
   confirmed_ = now;
   stray_voted_ = false;
   if (reply.in_touch()) vouched_ = true;
-  revision_ += reply.changes.saved > memory_.saved_changes ? 1 : 0;
+  const bool later = reply.changes.saved > memory_.saved_changes;
+  revision_ += later ? 1 : 0;
+  known_.follow(reply, later);
+  memory_.history = known_.history();
   // A change that was held unsaved may have been lost, and made again under the same number.
-  if (reply.offer != Offer::time && reply.changes.saved > memory_.saved_changes &&
-      reply.changes.epoch > memory_.heard.epoch)
+  if (reply.offer != Offer::time && later && reply.changes.epoch > memory_.heard.epoch)
     memory_.era_changes = std::min(memory_.era_changes, memory_.saved_changes);
   memory_.saved_changes = std::max(memory_.saved_changes, reply.changes.saved);
   memory_.heard.add({reply.changes.saved, reply.offer == Offer::time ? reply.changes.epoch : 0});
@@ -194,10 +240,13 @@ void Trust::enter(Scope scope, const Era& era) {
 
 void Trust::expire(LocalTime now, Duration after) {
   // A stray's answer may be what made the host drop its spans, while others still read theirs.
-  if (stray_voted_) after = std::max(after, span_life(era()));
+  if (stray_voted_ || (exposed_ && !passed(span_life(era()), *exposed_, now)))
+    after = std::max(after, span_life(era()));
   expire_era(Scope::cluster, now, after);
   if (memory_.saved_changes == 0 || !passed(after, confirmed_, now)) return;
   memory_.saved_changes = 0;
+  memory_.history = {};
+  known_ = {};
   ask_seeds_again();
 }
 
@@ -211,14 +260,12 @@ void Trust::compare(const Directory& directory, std::span<const Address> seeds) 
   const std::vector<Stranger> before = std::exchange(strangers_, {});
   strangers_.reserve(before.size());
   for (const Address& seed : seeds) {
-    if (std::ranges::count(directory.servers, seed, &ListedServer::address) > 0 ||
-        std::ranges::count(directory.contacts, seed) > 0) {
-      continue;
-    }
     const auto known =
         std::ranges::find_if(before, [&](const Stranger& one) { return one.address() == seed; });
     strangers_.push_back(known != before.end() ? *known : Stranger{{seed}});
     strangers_.back().listed = false;
+    strangers_.back().in_rounds =
+        std::ranges::count(directory.servers, seed, &ListedServer::address) > 0;
   }
   for (const Stranger& one : before) {
     if (one.listed && std::ranges::count(strangers_, one.address(), &Stranger::address) == 0)
@@ -231,14 +278,55 @@ void Trust::compare(const Directory& directory, std::span<const Address> seeds) 
 
 // Servers that have just started have no steerer, and can't say who follows it. But nor do they
 // have time to give, so the host need not ask the members yet.
-void Trust::take_report(const SeedReport& report, std::span<const Address> seeds) {
-  if (report.count == 0 || !report.answers(hashes_of(seeds))) return;
+void Trust::take_report(const SeedReport& report, std::span<const Address> seeds,
+                        std::optional<LocalTime> asked, LocalTime now, size_t most) {
+  if (!began_ || report.count == 0 || !report.answers(hashes_of(seeds))) return;
+  const bool counts = report.age_ms && *report.age_ms * 1ms <= asked.value_or(*began_) - *began_;
+  size_t spared = 0;
   for (size_t place = 0; place < report.count; ++place) {
     const auto stranger = std::ranges::find(strangers_, seeds[place], &Stranger::address);
     if (stranger == strangers_.end()) continue;
-    stranger->answered |= (report.following >> place & 1U) != 0;
+    const bool follows = (report.following >> place & 1U) != 0;
+    stranger->answered |= follows && counts;
     stranger->put_off |= (report.members >> place & 1U) != 0 && is_cold();
+    spared += follows && !stranger->answered ? 1 : 0;
   }
+  check_ready();
+  if (!report_ && !ready_ && tries_ == 0 && spared > most) report_ = {.since = now};
+  if (!report_) return;
+  report_->over |= counts;
+  report_->due =
+      std::min<Duration>(report.age_ms.value_or(0) * 1ms + kReportsAgeVaries, kPatienceForReport);
+}
+
+std::optional<Inquiry> Trust::ask_for_report(const Address& near, const Address& far, LocalTime now,
+                                             Random& random) {
+  if (!awaits_report()) return std::nullopt;
+  AwaitedReport& report = report_.value();
+  const bool rested = report.tries == 0 || passed(kBetweenTries, report.asked, now);
+  if (!rested || !passed(report.due, began_.value(), now)) return std::nullopt;
+  report.over = report.tries >= kTries && passed(kPatienceForReport, report.since, now);
+  if (report.over) return std::nullopt;
+  // An open request keeps its nonce and its time, so that a slow server isn't outrun.
+  const bool answered = report.nonce == 0;
+  if (answered) {
+    report.nonce = nonce_from(random());
+    report.opened = now;
+  }
+  report.asked = now;
+  return Inquiry{++report.tries % 2 == 1 || answered ? near : far, report.nonce};
+}
+
+std::optional<LocalTime> Trust::take_report_request(uint64_t nonce) {
+  if (nonce == 0 || !report_ || report_->nonce != nonce) return std::nullopt;
+  report_->nonce = 0;
+  return report_->opened;
+}
+
+void Trust::hear_seed(const Address& seed) {
+  const auto stranger = std::ranges::find(strangers_, seed, &Stranger::address);
+  if (stranger == strangers_.end()) return;
+  stranger->answered = true;
   check_ready();
 }
 
@@ -314,6 +402,7 @@ void Trust::count_voucher(ServerId server) {
 void Trust::hear_late(HostReply reply, LocalTime since) {
   Stranger* sender = sender_of(reply);
   if (sender == nullptr) return;
+  yield_to(reply);
   admit(reply, /*asked=*/0, since);
   sender->silent = false;
   sender->answered = true;
@@ -337,8 +426,14 @@ void Trust::check_ready() {
 
 std::vector<Inquiry> Trust::inquiries(LocalTime now, uint16_t place, Random& random) {
   std::vector<Inquiry> due;
+  began_ = began_.value_or(now);
+  if (awaits_report()) return due;
   const bool first = !ready_ && tries_ == 0;
-  const bool all = std::ranges::none_of(strangers_, &Stranger::owes_an_answer);
+  const auto toured = [](const Stranger& one) {
+    return one.canvassed || !(one.listed || one.in_rounds);
+  };
+  const bool all = std::ranges::none_of(
+      strangers_, [&](const Stranger& one) { return toured(one) && one.owes_an_answer(); });
   const Duration later =
       all ? scaled(kAfterAnAnswer, 1 - 0.5 * place / UINT16_MAX) : kBetweenLaterInquiries;
   if (first) inquired_ = now;
@@ -346,8 +441,7 @@ std::vector<Inquiry> Trust::inquiries(LocalTime now, uint16_t place, Random& ran
     return due;
   inquired_ = now;
   if (ready_) {
-    auto open = strangers_ | std::views::filter(
-                                 [](const Stranger& one) { return !one.listed || one.canvassed; });
+    auto open = strangers_ | std::views::filter(toured);
     if (open.empty()) return due;
     Stranger& next =
         *std::ranges::next(open.begin(), (place + tries_++) % std::ranges::distance(open));
@@ -371,7 +465,10 @@ bool Trust::take_inquiry(const HostReply& reply) {
   Stranger* found = sender_of(reply);
   if (found == nullptr) return false;
   if (found->canvassed && reply.in_touch() && !is_stray(reply)) count_voucher(reply.server);
-  *found = {.inquiry = {found->inquiry.to}, .answered = true, .listed = found->listed};
+  *found = {.inquiry = {found->inquiry.to},
+            .answered = true,
+            .listed = found->listed,
+            .in_rounds = found->in_rounds};
   check_ready();
   return true;
 }
@@ -380,7 +477,10 @@ void Trust::ask_seeds_again() {
   for (Stranger& stranger : strangers_)
     stranger = {.inquiry = {stranger.inquiry.to},
                 .canvassed = stranger.canvassed,
-                .listed = stranger.listed};
+                .listed = stranger.listed,
+                .in_rounds = stranger.in_rounds};
+  began_.reset();
+  report_.reset();
   tries_ = 0;
   ready_ = false;
   check_ready();

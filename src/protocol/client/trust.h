@@ -3,14 +3,13 @@
 // Tells Ballot whether a server may be believed. Its reply counts if:
 //
 // 1. its server holds every change of the roster that any server has called saved. One that doesn't
-//    is a stray: cut off, or on a disk that has gone back;
+//    is a stray: cut off, or on a disk that has gone back. See also KnownHistory;
 // 2. it is in the latest era, unless that era came from strays or has expired;
 // 3. the seeds outside the roster have had their say, since a stray's roster omits the servers that
-//    would expose it. So have those inside it, unless a server reports that they follow its own
-//    steerer, and so know of no change that it lacks;
+//    would expose it. So have those inside it, unless a server reports that they have answered its
+//    own steerer since the host began to ask, and so knew of no change that it lacks;
 // 4. it is not narrowed by a floor that the host's own round trips have disproved. Ballot also
-// leaves
-//    out one that the servers have; and
+//    leaves out one that the servers have; and
 // 5. if it rests on a floor, or is to be believed alone, the roster is vouched for: its server may
 //    have missed the withdrawal. For a floor, any server with a steerer can vouch. But none can for
 //    its being believed alone, as it knows of its steerer only by the clock that is in doubt.
@@ -25,6 +24,7 @@
 #include <vector>
 
 #include "common/base/random.h"
+#include "protocol/client/known_history.h"
 #include "protocol/client/verdict.h"
 #include "protocol/cluster/floor_trial.h"
 #include "protocol/sync/messages.h"
@@ -53,6 +53,7 @@ struct HostMemory {
   bool own_scopes = false;    // as in HostReply: its scopes' times may be any distance apart
   bool leases = false;        // that is by leases, and they have no eras of their own
   ScopeServers home_servers;  // as in the last directory that was taken from no stray
+  ChangeHistory history;      // likewise. The page keeps it in a record of its own
 
   bool own_eras() const { return own_scopes && !leases; }
   bool heard_together() const {
@@ -74,6 +75,9 @@ struct Inquiry {
   uint64_t nonce = 0;
   Listing listing = Listing::hosts_site;
 };
+
+// So many seeds may well be down. A host asks as many rather than wait for a SeedReport.
+inline constexpr size_t kSeedsOfASite = 3;
 
 // How long a host's span stays readable without a sync. Remote reads remember strays as long.
 Duration span_life(const Era& era);
@@ -104,6 +108,12 @@ class Trust {
   // number that the host has drawn once, and sets the order and the gaps of the later ones.
   // Otherwise a fleet that started together would go on asking the same seed in the same second.
   std::vector<Inquiry> inquiries(LocalTime now, uint16_t place, Random& random);
+  // Rule 3 holds its inquiries back, since a later SeedReport is likely to spare most of them.
+  bool awaits_report() const { return !ready_ && report_ && !report_->over; }
+  // A request for that report, if one is due. It goes to a server of the host's site, or else to a
+  // contact.
+  std::optional<Inquiry> ask_for_report(const Address& near, const Address& far, LocalTime now,
+                                        Random& random);
   // Holds time back until they have all been asked again.
   void ask_seeds_again();
   // No server has offered it time, so its requests for directories are to list its seeds.
@@ -115,6 +125,8 @@ class Trust {
 
   // Whether this is from a stray whose scopes' time might count, if its roster were known.
   bool needs_directory_of(const HostReply& reply) const;
+  // If not, the reply says nothing, and its server must be asked for a directory.
+  bool can_judge(const HostReply& reply) const { return !known_.needs_directory_of(reply); }
 
   // Rule 5: a server that has a steerer has replied, or all have been asked.
   bool vouched() const { return vouched_ || canvassed_; }
@@ -159,6 +171,7 @@ class Trust {
     bool listed = false;     // it is in the roster, and asked only for rule 5
     bool silent = false;     // through all tries, and since
     bool put_off = false;    // rule 3 needs its answer only once some server offers time
+    bool in_rounds = false;  // a server of the host's site, which needs no later inquiries
 
     const Address& address() const { return inquiry.to; }
     bool owes_an_answer() const { return canvassed || (!listed && !answered && !put_off); }
@@ -173,8 +186,31 @@ class Trust {
     ScopeServers servers;
   };
 
+  struct AwaitedReport {
+    LocalTime since;
+    Duration due{};  // after `began_`
+    LocalTime asked;
+    uint64_t nonce = 0;  // 0: none is in flight
+    LocalTime opened;    // when that was first sent
+    uint32_t tries = 0;
+    bool over = false;
+  };
+
+  // The server whose cluster time last voted.
+  struct Giver {
+    ChangeCount changes;
+    std::optional<LocalTime> steered;  // when, if it had new frames
+    bool overruled = false;            // the host has left its history for one that prevails
+  };
+
   void note_layout(const HostReply& reply);
-  bool is_stray(const HostReply& reply) const { return reply.changes.held < memory_.saved_changes; }
+  bool is_stray(const HostReply& reply) const;
+  // Goes over to the reply's history, if that shows that the host has gone by the strays'. It comes
+  // before `admit`.
+  bool yield_to(HostReply& reply);
+  void note_vote(const HostReply& reply, LocalTime now);
+  // True, once, if this admitted reply shows that the last vote was a stray's.
+  bool exposes_giver(const HostReply& reply, LocalTime now);
   // Rules 1 and 2: `used` if the reply's time counts. `asked` is the server that should have sent
   // it, or 0 for any. A stray's reply is emptied, so that nothing else can be learnt from it.
   Verdict admit(HostReply& reply, ServerId asked, LocalTime now);
@@ -191,7 +227,12 @@ class Trust {
   void note_leases(const Era& era);
   // `directory` lists the host's own site, and is the one in use.
   void compare(const Directory& directory, std::span<const Address> seeds);
-  void take_report(const SeedReport& report, std::span<const Address> seeds);
+  // `asked` is no later than its request left, if that is known. Rather than ask more seeds than
+  // `most`, the host waits for a later report.
+  void take_report(const SeedReport& report, std::span<const Address> seeds,
+                   std::optional<LocalTime> asked, LocalTime now, size_t most);
+  std::optional<LocalTime> take_report_request(uint64_t nonce);  // when it was sent, if it is one
+  void hear_seed(const Address& seed);  // it has answered a request of Finder's
   // `directory` is the newest, of any site.
   void on_newest(const Directory& directory) { memory_.home_servers = directory.home_servers; }
   Stranger* sender_of(const HostReply& reply);  // null unless it answers an inquiry
@@ -211,12 +252,17 @@ class Trust {
   void remember_floors();
 
   HostMemory memory_;
+  KnownHistory known_;
+  std::optional<Giver> giver_;
+  std::optional<LocalTime> exposed_;  // when a giver last was
   PerScope<Era> eras_;
   PerScope<ScopeId> ids_;                         // of the scopes that those are of
   PerScope<std::optional<LocalTime>> era_given_;  // when a server last did. Absent: it has expired
   Rates rates_;
   LocalTime confirmed_;  // when a server that is no stray last replied
   LocalTime inquired_;
+  std::optional<LocalTime> began_;  // to ask the seeds
+  std::optional<AwaitedReport> report_;
   std::vector<Floor> floors_;
   std::vector<Stranger> strangers_;
   std::vector<ServerId> vouchers_;  // they have answered the last canvass, and have a steerer

@@ -90,7 +90,7 @@ struct ServerStatus {
   uint32_t feature_level = 0;  // the highest that it offers
   KeyStage keys;
   UtcStatus utc;
-  Bytes history;  // its register's `quorum::WholeHistory`, encoded; empty before 0.4.0
+  Bytes history;  // its register's `WholeHistory`, encoded; empty before 0.4.0
   std::optional<Duration> old_key_read_ago;  // the last remote read that lagged in a rotation
   std::vector<ServerId> unheard;  // members not heard directly of late; only in answer to a probe
   Duration slowest_poll{};        // of its hosts, as its disk remembers; 0: none is slow

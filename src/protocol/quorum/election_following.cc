@@ -79,6 +79,7 @@ void Election::note_hearing(const Heartbeat& heartbeat) {
   if (heartbeat.head.membership == context_->store.head().membership) {
     since.reset();
     context_->quiet = heartbeat.quiet_or_unheard();
+    context_->roll = heartbeat.roll();
     last_leader_.deaf =
         context_->store.on_roster() &&
         has_seat(heartbeat.unheard, context_->membership().seat_of(context_->self).value());

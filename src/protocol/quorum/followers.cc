@@ -274,6 +274,18 @@ Bytes Followers::quiet_seats() const {
   });
 }
 
+std::optional<uint16_t> Followers::lag_behind(uint64_t beat) const {
+  const Membership& membership = context_->membership();
+  uint64_t answered = beat - 1;
+  for (size_t seat = 0; seat < membership.seats().size(); ++seat) {
+    const ServerId server = membership.id(seat);
+    if (heard_within(server, context_->timing().takeover))
+      answered = std::min(answered, find(server).beat);
+  }
+  if (!std::in_range<uint16_t>(beat - answered)) return std::nullopt;
+  return static_cast<uint16_t>(beat - answered);
+}
+
 uint64_t Followers::reached(uint64_t Follower::* field) const {
   const Membership& membership = context_->membership();
   bool all_proven = true;

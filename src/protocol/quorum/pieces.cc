@@ -1,23 +1,12 @@
 #include "protocol/quorum/pieces.h"
 
-#include <sodium.h>
-
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <utility>
 
 #include "common/wire/codec.h"
 #include "protocol/quorum/compression.h"
 
 namespace sc {
-
-Digest digest_of(ByteView bytes) {
-  constexpr std::array<uint8_t, crypto_shorthash_KEYBYTES> kKey{};
-  std::array<uint8_t, crypto_shorthash_BYTES> hash{};
-  crypto_shorthash(hash.data(), bytes.data(), bytes.size(), kKey.data());
-  return std::max<Digest>(std::bit_cast<Digest>(hash), 1);
-}
 
 std::vector<Piece> cut_into_pieces(ByteView whole, size_t largest) {
   const auto count = static_cast<uint32_t>((whole.size() + largest - 1) / largest);

@@ -7,13 +7,9 @@
 #include <vector>
 
 #include "common/base/bytes.h"
+#include "common/wire/digest.h"
 
 namespace sc {
-
-using Digest = uint64_t;
-
-// Never 0. It guards against accidents alone.
-Digest digest_of(ByteView bytes);
 
 // Leaves a datagram 152 bytes for its header, its MAC and the message around the piece.
 inline constexpr uint32_t kPieceSize = 800;

@@ -1,26 +1,23 @@
 #pragma once
 
-// A host knows a stray by its lower count of changes. But strays may make changes of their own. So
-// a server that can tell that its history has parted from the host's counts only the common ones.
+// Where a server's history has branched. A host knows a stray by its lower count of changes, but
+// strays may make changes of their own. So directories carry the history. And a server that can
+// tell by itself that it has parted from the host's counts only the common changes, which is all
+// that protects hosts of 0.7.0 and before.
 
-#include <array>
+#include <vector>
 
-#include "protocol/cluster/roster.h"
+#include "protocol/cluster/change_history.h"
 
 namespace sc {
 
 struct Forks {
-  // The changes after the `from`th were made since the servers went on by their disks in this
-  // epoch.
-  struct Fork {
-    Epoch resumed_in = 0;
-    uint64_t from = 0;
-
-    bool operator==(const Fork&) const = default;
-  };
-
-  std::array<Fork, 3> last;  // oldest first
+  std::vector<Branch> last;  // as in ChangeHistory
   Epoch forced_in = 0;       // the last `recover`, which overrules all that hosts heard before it
+
+  ChangeHistory history(const ChangeCount& own) const {
+    return {.changes = own.held, .saved = own.saved, .forced_in = forced_in, .branches = last};
+  }
 
   // The host has had the time from a server that held `heard.changes`, by `heard.epoch`. So a
   // change of that number from a later epoch is another one.

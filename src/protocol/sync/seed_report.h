@@ -2,10 +2,12 @@
 
 // A cold host must hear from its seeds before it takes any time, since one of them may expose its
 // servers as strays. A crowd that asked them all would swamp them. So the host lists its seeds in
-// its request for a directory, and the server reports which of them could tell it nothing new.
+// its request for a directory, and the server reports which of them could tell it nothing new. That
+// counts only if they showed it after the host began to ask, so the report comes with its age.
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -47,12 +49,15 @@ struct SeedReport {
   // These have a bit for each place in that list.
   uint64_t members = 0;    // the address is that of a member of the server's roster
   uint64_t following = 0;  // and that member answers the server's own steerer
+  // All of those have done so within this time. Absent if the server can't tell.
+  std::optional<uint16_t> age_ms;
 
   bool answers(std::span<const SeedHash> list) const {
     return count <= list.size() && digest == digest_of(list.first(count));
   }
 
   bool operator==(const SeedReport&) const = default;
+  // The age came later, and Directory sends it.
   void fields(auto& visit) { visit(count, digest, members, following); }
 };
 

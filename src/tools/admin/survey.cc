@@ -42,11 +42,11 @@ bool is_probing(const ServerStatus& status) {
   return !status.unheard.empty() || !status.drops_large_to.empty();
 }
 
-quorum::ChangeHistory history_in(const ClusterView& view) {
-  return decode<quorum::WholeHistory>(view.freshest()->history).value().history;
+ChangeHistory history_in(const ClusterView& view) {
+  return decode<WholeHistory>(view.freshest()->history).value().history;
 }
 
-bool lacks(const quorum::ChangeHistory& history, const Latest& latest) {
+bool lacks(const ChangeHistory& history, const Latest& latest) {
   return history.lacks({.saved = latest.saved, .branches = {{latest.branch}}});
 }
 
@@ -61,7 +61,7 @@ Latest Latest::of(const ClusterView& view) {
   Latest latest{.saved = history.saved};
   for (const Member& member : view.roster.members)
     latest.addresses.insert({member.address.text(), member.wan_address.text()});
-  for (const quorum::Branch& past : history.all_branches()) {
+  for (const Branch& past : history.all_branches()) {
     // The steerer may have yet to mark its own `recover` as saved.
     if (past.resumed_in == history.forced_in && history.forced_in != 0)
       latest.saved = std::max(latest.saved, past.from + 1);
@@ -169,7 +169,7 @@ bool Survey::shows_strays() const {
 std::optional<std::set<std::string>> Survey::unvouched() const {
   const Answer* source = best_informed();
   if (source == nullptr) return std::nullopt;
-  const quorum::ChangeHistory& history = source->history;
+  const ChangeHistory& history = source->history;
   if (latest_.addresses.empty()) {
     const auto silent = history.forced_in != 0 ? silent_outsiders() : std::set<std::string>{};
     return silent.empty() ? std::nullopt : std::optional(silent);
@@ -281,7 +281,7 @@ void Survey::on_reply(const AdminReply& reply, LocalTime now, std::vector<Addres
 
 void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now,
                        std::vector<AddressedRequest>& out) {
-  const auto whole = decode<quorum::WholeHistory>(status.history);
+  const auto whole = decode<WholeHistory>(status.history);
   if (!whole) {
     too_old_ = contacts_[contact].address;
     return;
@@ -338,7 +338,7 @@ void Survey::on_page(const RosterPage& page, LocalTime now, std::vector<Addresse
 // goes before one that was left behind.
 const Survey::Answer* Survey::best_informed() const {
   if (const Answer* larger = split().larger) return larger;
-  const quorum::ChangeHistory* winner = nullptr;
+  const ChangeHistory* winner = nullptr;
   for (const auto& [server, answer] : answers_) {
     if (winner == nullptr || answer.history.prevails(*winner)) winner = &answer.history;
   }

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "protocol/cluster/change_history.h"
 #include "protocol/quorum/admin.h"
-#include "protocol/quorum/change_history.h"
 #include "tools/admin/view.h"
 
 namespace sc {
@@ -85,7 +85,7 @@ class Survey {
     ServerStatus status;
     size_t contact = 0;
     LocalTime heard;
-    quorum::ChangeHistory history;
+    ChangeHistory history;
 
     // Whether its history is neither another nor behind.
     bool agrees_with(const Answer& source) const;

@@ -1,11 +1,11 @@
-#include "protocol/quorum/change_history.h"
+#include "protocol/cluster/change_history.h"
 
 #include <algorithm>
 #include <ranges>
 
 #include "common/wire/codec.h"
 
-namespace sc::quorum {
+namespace sc {
 namespace {
 
 // Nothing, if that change is older than the branches that are remembered.
@@ -90,4 +90,4 @@ ChangeHistory ChangeHistory::brief() const {
   return brief;
 }
 
-}  // namespace sc::quorum
+}  // namespace sc

@@ -7,29 +7,31 @@
 // named by its number and by the epoch in which its history had last been resumed. A steerer may be
 // replaced while only its own disk has a change. So it first reserves the number on a majority of
 // disks, and its successors skip that. A bare number then tells a host whether a server of the same
-// branch has a saved change. Between branches, a host goes by which has made more.
+// branch has a saved change. Between branches, it needs the server's history.
 
 #include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
+#include "common/wire/digest.h"
 #include "protocol/cluster/roster.h"
-#include "protocol/quorum/pieces.h"
 
-namespace sc::quorum {
+namespace sc {
 
 // The changes after the `from`th, up to the next branch, were made since this resumption.
 struct Branch {
   Epoch resumed_in = 0;
   uint64_t from = 0;
 
+  bool operator==(const Branch&) const = default;
   void fields(auto& visit) { visit(resumed_in, from); }
 };
 
 // Bounds the size of a head, which must fit a datagram beside a fragment of its payload.
 inline constexpr size_t kMostBranches = 3;
-// Those before them are named by a digest, and fetched; see ancestries.h. So many fill one fetch.
+// Those before them are named by a digest, and fetched; see quorum/ancestries.h. So many fill
+// one fetch.
 inline constexpr size_t kMostAncestors = 1000;
 
 struct ChangeHistory {
@@ -62,6 +64,7 @@ struct ChangeHistory {
   // With the last branch alone, which is enough to expose a stray that steers.
   ChangeHistory brief() const;
 
+  bool operator==(const ChangeHistory&) const = default;
   void fields(auto& visit) { visit(changes, saved, resumed_in, forced_in, branches); }
   bool valid() const {
     return changes <= kLargestCounter && saved <= changes && branches.size() <= kMostBranches;
@@ -75,4 +78,4 @@ struct WholeHistory {
   void fields(auto& visit) { visit(history, history.ancestors); }
 };
 
-}  // namespace sc::quorum
+}  // namespace sc

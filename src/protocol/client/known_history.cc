@@ -1,0 +1,52 @@
+#include "protocol/client/known_history.h"
+
+#include <algorithm>
+
+#include "common/base/vectors.h"
+
+namespace sc {
+namespace {
+
+// A host's servers are in two epochs during a takeover, and have two rosters during a change.
+constexpr size_t kMostPassed = 4;
+
+const ChangeHistory* history_in(const HostReply& reply) {
+  return reply.directory && reply.directory->history ? &*reply.directory->history : nullptr;
+}
+
+}  // namespace
+
+bool KnownHistory::needs_directory_of(const HostReply& reply) const {
+  const auto shares = [&](const Passed& passed) {
+    return passed.epoch == reply.changes.epoch || passed.roster_version == reply.roster_version;
+  };
+  return history_.saved > 0 && reply.changes.held >= history_.saved && !reply.directory &&
+         std::ranges::none_of(passed_, shares);
+}
+
+KnownHistory::Kinship KnownHistory::kinship_of(const HostReply& reply) const {
+  const ChangeHistory* theirs = history_in(reply);
+  if (theirs == nullptr) return Kinship::holds;
+  if (theirs->may_lack(history_)) return Kinship::stray;
+  if (!theirs->lacks(history_)) return Kinship::holds;
+  if (!theirs->prevails(history_)) return Kinship::stray;
+  // A `recover` goes on from above every count, so the host has nothing to take back.
+  return theirs->forced_in > history_.forced_in ? Kinship::holds : Kinship::prevails;
+}
+
+void KnownHistory::follow(const HostReply& reply, bool later) {
+  if (later) passed_.clear();
+  const ChangeHistory* theirs = history_in(reply);
+  if (theirs != nullptr && theirs->saved >= history_.saved) {
+    history_ = *theirs;
+    roster_version_ = reply.roster_version;
+  } else if (reply.roster_version == roster_version_) {
+    history_.saved = std::clamp(reply.changes.saved, history_.saved, history_.changes);
+  }
+  const Passed passed{reply.changes.epoch, reply.roster_version};
+  if (history_.changes == 0 || has(passed_, passed)) return;
+  if (passed_.size() == kMostPassed) passed_.erase(passed_.begin());
+  passed_.push_back(passed);
+}
+
+}  // namespace sc
