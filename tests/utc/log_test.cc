@@ -199,6 +199,15 @@ TEST_F(UtcLog, NoEntryIsCarriedBackAcrossAResume) {
   EXPECT_THAT(offset_us(kNoon + 2s, {"--scope", "east", "--trust-one-server"}), between(-600, 600));
 }
 
+TEST_F(UtcLog, NorDoesSuchAnEntryPutTheEarlierOnesOutOfReach) {
+  Entry resumed = entry(kNoon + 20s, 30ms);
+  resumed.unbroken_since[Scope::site] = kNoon + 20s;
+  Writer writer(folder / "s1", "s1");
+  for (const Entry& one : {entry(kNoon), resumed}) must(writer.append(one));
+  EXPECT_THAT(offset_us(kNoon + 18s, {"--scope", "east", "--trust-one-server"}),
+              between(-4599, 4601));
+}
+
 // They may hold the word of references that were dismissed when their servers stopped.
 TEST_F(UtcLog, LogsThatHaveEndedHaveNoVoteOnASitesOffset) {
   write(kNoon, 10s, 20ms, 1, "s1");

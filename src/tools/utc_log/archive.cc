@@ -187,15 +187,18 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
                      next == series.offsets.end() ? next : next + 1);
   };
   ClusterTime withdrawn = ClusterTime::min();  // a server that was down has not logged that
+  // An entry is by a base span, which holds the time after a later resume, but not before one.
+  const auto reaches = [stamp](const Logged& entry) { return stamp >= entry.unbroken_since; };
+  Duration closest = kReach;
   for (const auto& [server, series] : logs.second) {
-    for (const UtcOffset& entry : entries_around(series)) {
+    for (const Logged& entry : entries_around(series)) {
+      if (reaches(entry)) closest = std::min(closest, abs(entry.at - time));
       withdrawn = std::max(withdrawn, withdrawal_by(entry, time));
       Duration& nearest = entry.at <= time ? found.before : found.after;
       nearest = std::min(nearest, abs(entry.at - time));
     }
   }
   // The last entry of a log that has ended may be from references that were since dismissed.
-  const Duration closest = std::min({found.before, found.after, kReach});
   const Duration reach = std::min(closest + kGap, kReach);
   std::vector<UtcOffset> by_server;
   for (const auto& [server, series] : logs.second) {
@@ -204,9 +207,7 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
     std::array<UtcOffset, 2> around;
     size_t count = 0;
     for (const Logged& entry : entries_around(series)) {
-      // An entry is by a base span, which holds the time after a later resume too.
-      if (abs(entry.at - time) > reach || !entry.known() || entry.at < withdrawn ||
-          stamp < entry.unbroken_since)
+      if (abs(entry.at - time) > reach || !entry.known() || entry.at < withdrawn || !reaches(entry))
         continue;
       around.at(count) = offset_of_stamp(entry, stamp, series.real_per_cluster);
       around.at(count++).leap = false;  // it has been allowed for
