@@ -114,6 +114,16 @@ TEST_F(Servers, OneServerThatHeardAGoodbyeIsEnoughUnlessTheHostCameBack) {
   EXPECT_EQ(size(0) + size(1), 4) << "a goodbye has no server forget a host";
 }
 
+TEST_F(Servers, AGoodbyeErasesNoReportOfAJump) {
+  Sighting last = sighting("spot", keys);
+  Sighting parting = goodbye("spot", keys);
+  last.card.doubtful = parting.card.doubtful = true;
+  hear(0, last, 2min);
+  hear(0, parting, 1min);
+  hear(1, last, 2min);
+  EXPECT_THAT(listed(), ElementsAre("spot:doubtful"));
+}
+
 TEST_F(Servers, AReadOnlyKeyGivesTheSameListAndTidiesNothing) {
   hear(0, sighting("dead", keys), 1min);
   hear(0, sighting("moved", keys), 1min);

@@ -56,6 +56,30 @@ TEST_F(Table, AGoodbyeCountsOnlyForTheRunThatWasHeardLast) {
   EXPECT_EQ(in_trouble(), 1) << "the second run died without a word";
 }
 
+TEST_F(Table, AReportOfAJumpOutlastsItsAgentAndTheExpiry) {
+  table.set_expiry(0s);
+  const auto doubtful = [&](Duration now) {
+    table.measure(now);
+    const auto hosts = ask<HostPage>(AskHosts{}, now).hosts;
+    return std::ranges::count_if(
+        hosts, [](const HostRecord& host) { return host.verdict.troubles.has(Trouble::doubtful); });
+  };
+  const auto hear = [&](Sighting host, bool jumped, uint16_t run = 1) {
+    host.card.doubtful = jumped;
+    host.card.run = run;
+    table.add(host, 0s);
+  };
+  for (const char* name : {"left", "died", "rebooted", "recovered"})
+    hear(sighting(name, keys), true);
+  hear(goodbye("left", keys), true);
+  hear(sighting("rebooted", keys), false, 2);
+  hear(sighting("recovered", keys), false);
+  EXPECT_EQ(doubtful(1s), 3);
+  EXPECT_EQ(doubtful(kDoubtfulFor - 1s), 3);
+  EXPECT_EQ(doubtful(kDoubtfulFor), 0);
+  EXPECT_EQ(table.size(), 0);
+}
+
 TEST_F(Table, ASilentHostExpires) {
   table.set_expiry(1h);
   table.add(sighting("h", keys), 0s);

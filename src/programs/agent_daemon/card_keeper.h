@@ -8,9 +8,6 @@
 
 namespace sc {
 
-// How long a host stays listed as doubtful.
-inline constexpr Duration kDoubtfulFor = 15min;
-
 class CardKeeper {
  public:
   explicit CardKeeper(const AgentConfig& config);

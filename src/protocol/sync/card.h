@@ -17,6 +17,9 @@ namespace sc {
 
 // A host sends its card to each server that it asks, at least once in this long.
 inline constexpr Duration kCardPeriod = 4s;
+// A card says for so long that the host's clocks have jumped. Servers say so for as long again
+// after the last card of that agent.
+inline constexpr Duration kDoubtfulFor = 15min;
 
 // Servers take a host to widen from its last card on. So one that is near its `limit`
 // sends the next when half of its room is used up.

@@ -54,7 +54,10 @@ std::optional<Duration> half_width_of(const HostRecord& host, const ClusterView&
 }
 
 std::vector<std::string_view> states_of(const HostRecord& host) {
-  if (auto names = host.verdict.troubles.names(); !names.empty()) return names;
+  if (auto names = host.verdict.troubles.names(); !names.empty()) {
+    if (host.has_left()) names.emplace_back("left");
+    return names;
+  }
   if (host.verdict.troubles.any()) return {"unknown"};  // a later release's trouble
   return {host.has_left() ? "left" : "ok"};
 }

@@ -21,6 +21,8 @@ constexpr size_t kMostSpreadPages = 2 * (kMostSites + kMostHostSites) / kMostSpr
 // One server's word is enough for these, however old. Servers differ on the first two during a
 // rotation or an upgrade, and only one that hears both of two hosts can see the last.
 constexpr Troubles kByAnyServer{Trouble::old_key, Trouble::old_version, Trouble::duplicate};
+// A goodbye ends the others, which are about the present.
+constexpr Troubles kOutlastAGoodbye{Trouble::doubtful, Trouble::duplicate};
 
 Result<FleetCaller> open_caller(const CensusTarget& target) {
   auto socket = target.socket;
@@ -109,6 +111,7 @@ class CensusTaker {
         silent_for = std::min(silent_for, verdict.age);
       }
       anywhere.take(verdict.troubles, kByAnyServer);
+      anywhere.take(verdict.troubles, kOutlastAGoodbye);
       if (received - verdict.age <= heard) return false;
       heard = received - verdict.age;
       freshest = server;
@@ -236,7 +239,7 @@ class CensusTaker {
       Troubles& troubles = host.record.verdict.troubles;
       host.record.last.card.leaving = host.has_left();
       if (host.has_left()) troubles = {};
-      troubles.take(host.anywhere, host.has_left() ? Troubles{Trouble::duplicate} : kByAnyServer);
+      troubles.take(host.anywhere, host.has_left() ? kOutlastAGoodbye : kByAnyServer);
       if (all_ || troubles.any()) census_.hosts.push_back(std::move(host.record));
     }
     std::ranges::sort(census_.hosts, {}, [](const HostRecord& host) {

@@ -104,6 +104,11 @@ void HostTable::add(Sighting sighting, Duration now) {
   Entry& entry = host->second;
   if (!entry.note_run(sighting, now) || (!is_new && now < entry.heard)) return;
   slowest_poll_ = std::max<Duration>(slowest_poll_, sighting.card.poll_ms * 1ms);
+  if (sighting.card.doubtful) {
+    entry.doubt = {sighting.card.run, now};
+  } else if (entry.doubt && entry.doubt->run == sighting.card.run) {
+    entry.doubt.reset();
+  }
   entry.last = std::move(sighting);
   entry.heard = now;
   entry.silent_since = awake_at(now);
@@ -128,7 +133,8 @@ void HostTable::drop_lingering_ids() {
 bool HostTable::has_expired(const Entry& entry, Duration now) const {
   // A goodbye outlasts the silence at a server that missed it, and heard a card just as late.
   const Duration longer = entry.last.card.leaving ? kCardPeriod : 0ns;
-  return silent(entry.last.card, silence_of(entry, now) - expiry_ - longer);
+  return silent(entry.last.card, silence_of(entry, now) - expiry_ - longer) &&
+         !entry.is_doubtful(now);
 }
 
 HostTable::Entry* HostTable::find(uint64_t id, Duration now) {
@@ -141,6 +147,7 @@ HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
   HostVerdict verdict{now - entry.heard};
   Troubles& troubles = verdict.troubles;
   troubles.add(Trouble::duplicate, entry.duplicate);
+  troubles.add(Trouble::doubtful, entry.is_doubtful(now));
   if (card.leaving) return verdict;
   if (silent(card, silence_of(entry, now))) {
     troubles.add(Trouble::silent);
@@ -152,7 +159,6 @@ HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
                card.wide || (entry.last.half_width &&
                              widest_by_now(entry.last, verdict.age) >= card.limit()));
   troubles.add(Trouble::not_syncing, !card.syncing);
-  troubles.add(Trouble::doubtful, card.doubtful);
   troubles.add(Trouble::bad_oscillator, card.bad_oscillator);
   troubles.add(Trouble::old_key, entry.last.key < keys.sends_with || card.newest_key < keys.newest);
   troubles.add(Trouble::old_version, strverscmp(card.version.c_str(), version_.c_str()) < 0);

@@ -67,7 +67,15 @@ class HostTable {
     AwakeTime silent_since;  // the same instant
     std::array<Run, 2> runs;
     bool duplicate = false;
+    // The last card of the agent that has reported a jump, unless it has taken that back.
+    struct Doubt {
+      uint16_t run = 0;
+      Duration heard{};
+    };
+    std::optional<Doubt> doubt;
 
+    // Wrong stamps outlast their agent, however that ends.
+    bool is_doubtful(Duration now) const { return doubt && now - doubt->heard < kDoubtfulFor; }
     // False for a card that is repeated, or has been overtaken.
     bool note_run(const Sighting& sighting, Duration now);
   };
