@@ -328,17 +328,101 @@ TEST_F(Voting, AVoterForgetsWithEachGeneration) {
   EXPECT_TRUE(voter(0).on_join({kKey, electorate, 3, 1}).value().forgotten);
 }
 
-TEST_F(Voting, TheWaitTakesTwoCountersAndTheTokensFromBeforeIt) {
+TEST_F(Voting, TheWaitTakesTwoCountersAndCountsForALateTokenFromWhenItCame) {
   for (const size_t n : {0, 1}) join(n, /*sure=*/true);
   claimant->begin_count();
+  for (const size_t n : {0, 1}) call(n);
   join(2, /*sure=*/true);
   claimant->on_probe();
-  for (const size_t n : {0, 1}) call(n);
+  // A claim that left before that token shows nothing of the time since.
+  for (const size_t n : {0, 1}) call(n, 1s);
+  claimant->call_roll();
+  for (const size_t n : {0, 1, 2}) call(n, 2s);
   call(0, 1h);
-  call(1, 1s);
-  EXPECT_EQ(claimant->counted(roster), 1s);
-  EXPECT_TRUE(claimant->after_count(kEra.id, {ids[0], ids[1]}));
-  EXPECT_FALSE(claimant->after_count(kEra.id, {ids[0], ids[2]}));
+  call(1, 5s);
+  const auto counted = [&](const Claimant::Voters& present) {
+    return mapped(claimant->counts_in(kEra.id, present, roster), &Claimant::Count::counted);
+  };
+  EXPECT_EQ(counted(ids), (std::vector<Duration>{5s, 3s}));
+  EXPECT_EQ(counted({ids[0], ids[2]}), std::vector<Duration>{3s});
+}
+
+TEST_F(Voting, AVoterThatCannotSaveTimesTheWaitButAcceptsNothing) {
+  join(0, /*sure=*/true);
+  voter(1).follow(claimant->electorate(), {}, true);
+  claimant->on_answer(ids[1], voter(1).on_join(claimant->join_for(ids[1])).value());
+  claimant->begin_count();
+  claimant->call_roll();
+  claimant->on_probe();
+  for (const size_t n : {0, 1}) call(n);
+  EXPECT_FALSE(claimant->succeeded());
+  EXPECT_FALSE(claimant->to_go_on(kEra.id, ids));
+  join(2, /*sure=*/true);
+  claimant->call_roll();
+  claimant->on_probe();
+  for (const Duration now : {1s, 5s}) {
+    for (const size_t n : {0, 1}) call(n, now);
+  }
+  EXPECT_EQ(claimant->counts_in(kEra.id, ids, roster).at(0).counted, 4s);
+}
+
+class WholeFloors : public Voting {
+ protected:
+  // A new term, in which these voters answer a roll call. Whether their floors are whole.
+  bool are_whole(std::initializer_list<size_t> answering) {
+    claimant.emplace(kKey, entry.electorate, ++terms);
+    claimant->on_entry(entry);
+    for (const size_t n : answering) join(n, /*sure=*/true);
+    claimant->begin_count();
+    claimant->on_probe();
+    for (int turn = 0; turn < 2; ++turn) {
+      claimant->call_roll();
+      for (const size_t n : answering) call(n);
+    }
+    return claimant->counts_in(kEra.id, ids, roster).at(0).whole;
+  }
+
+  ScopeEntry entry{.electorate = claimant->electorate()};
+  uint64_t terms = 1;
+};
+
+TEST_F(WholeFloors, AnEmptyDiskCountsOnlyOnceAQuorumOfWholeOnesHasFilledIt) {
+  voter(0).keeps_floor();
+  voter(2).keeps_floor();
+  EXPECT_FALSE(are_whole({0, 1}));
+  EXPECT_FALSE(claimant->handed_on_whole());
+  EXPECT_TRUE(are_whole({0, 1, 2}));
+  EXPECT_TRUE(are_whole({0, 1}));
+}
+
+TEST_F(WholeFloors, ACommittedFrameFillsThem) {
+  ASSERT_FALSE(are_whole({0, 1}));
+  commit(1h);
+  claimant->call_roll();
+  for (const size_t n : {0, 1}) call(n);
+  EXPECT_TRUE(are_whole({0, 1}));
+}
+
+TEST_F(WholeFloors, NoneIsWholeOnceOtherVotersWereGivenUp) {
+  for (const size_t n : {0, 1, 2}) voter(n).keeps_floor();
+  entry.electorate.generation = entry.electorate.given_up = {1, 2};
+  EXPECT_FALSE(are_whole({0, 1, 2}));
+}
+
+TEST_F(WholeFloors, WhatRecoverLeftOfAListMustBeAQuorumOfItAsItWas) {
+  for (const size_t n : {0, 1, 2}) voter(n).keeps_floor();
+  entry.electorate.old = entry.electorate.voters;
+  entry.unstruck = FloorKeepers::of(entry.electorate);
+  entry.unstruck->list.outsider = 99;
+  entry.electorate.generation = entry.electorate.given_up = {1, 2};
+  EXPECT_FALSE(are_whole({0, 1}));
+  EXPECT_TRUE(are_whole({0, 1, 2}));
+}
+
+TEST_F(WholeFloors, ADiskOfAnOlderReleaseIsWholeIfItHasAFloor) {
+  EXPECT_TRUE(Voter({kKey, claimant->electorate(), {.era = kEra}}, 1).whole());
+  EXPECT_FALSE(Voter({kKey, claimant->electorate()}, 1).whole());
+  EXPECT_FALSE(Voter({kKey, claimant->electorate(), {.era = kEra}, Wholeness{}}, 1).whole());
 }
 
 }  // namespace

@@ -62,8 +62,12 @@ TEST(LargestMessages, AFrameFitsThePayloadWhileEveryScopeIsBorn) {
   const Birth birth{.pins = std::vector<Birth::FirstPin>(kFewestAnchorsPerSite)};
   frame.permits->scopes.resize(2 * kMostSites, {.birth = birth});
   frame = fullest(frame);
-  // Names that have left the roster keep only their keys, and a frame may add a birth for all.
-  frame.permits->scopes.resize(kMostListedScopes + 2 * kMostSites);
+  // No scope is born after a gap, and a birth leaves no date from an earlier era.
+  for (Row& row : frame.timelines.front().rows) row.since_gap.reset();
+  for (ListedScope& scope : frame.permits->scopes) scope.dated_at.reset();
+  // Names that have left the roster keep only a date, and a frame may add a birth for all.
+  frame.permits->scopes.resize(kMostListedScopes + 2 * kMostSites,
+                               {.past = Past::leased, .dated_at = ClusterTime{}});
   EXPECT_LE(payload_of(frame).size(), kLargestPayload);
 }
 
@@ -144,16 +148,20 @@ class LargestTable : public testing::Test {
     for (ScopeEntry& entry : configuration.scopes.entries) {
       ScopeEntry full = entry;
       full.electorate = full.last = {{}, {ids(1)}, {ids(1)}};
+      full.unstruck = {{ids(1)}};
       full = fullest(full);
+      full.unstruck = FloorKeepers::of(entry.electorate);
       full.key = entry.key;
       full.electorate = entry.electorate;
       full.last = {};
+      if (!after_recover) full.unstruck.reset();
       entry = full;
     }
     EXPECT_LE(quorum::Membership(configuration).pieces().size(), kMostPieces);
   }
 
   quorum::Configuration configuration;
+  bool after_recover = false;
 };
 
 TEST_F(LargestTable, IsNotCrowdedWhileTheWholeOfTheLargestRosterIsReplaced) {
@@ -170,6 +178,8 @@ TEST_F(LargestTable, IsNotCrowdedWhileTheWholeOfTheLargestRosterIsReplaced) {
 TEST_F(LargestTable, CanBeFetchedHoweverManyChangesNeverEnd) {
   for (size_t turn = 0; turn < 8; ++turn) replace_all(turn);
   EXPECT_GE(encoded_size(configuration.scopes), kCrowdedTable);
+  after_recover = true;
+  replace_all(8);
 }
 
 }  // namespace

@@ -174,6 +174,43 @@ TEST_F(Registering, ANameIsFreeOnlyOnceNoSpanOfItsLastScopeCanBeRead) {
   EXPECT_EQ(table.find(key("r")), nullptr);
 }
 
+TEST_F(Registering, ANameThatNothingBoundsStaysAndItsNextScopeHasNoWholeFloors) {
+  for (const bool by_recover : {false, true}) {
+    table = {};
+    roster.settings.regions = {{"r", {"a", "b"}}};
+    revise();
+    roster.settings.regions = {};
+    revise();
+    ScopeReport last = report("r");
+    last.partial = true;
+    if (by_recover) {
+      give_up_voters(table, entry("r").electorate.all(), {epoch, ++sequence});
+    } else {
+      revise({last});
+    }
+    ASSERT_TRUE(entry("r").electorate.ended());
+    revise();
+    set_time(frame.horizon + 24h);
+    revise();
+    roster.settings.regions = {{"r", {"a", "b"}}};
+    revise();
+    EXPECT_GE(entry("r").electorate.given_up, last.generation);
+  }
+}
+
+TEST_F(Registering, AListIsKeptAsItWasIfRecoverLeavesAQuorumOfIt) {
+  revise();
+  const Electorate before = entry("a").electorate;
+  set_members({"a1", "a2", "b1"});
+  revise();
+  give_up_voters(table, mapped(std::vector{"a3", "b2", "c1", "c2", "c3", "d1"}, id_of),
+                 {epoch, ++sequence});
+  EXPECT_EQ(entry("a").unstruck.value().list, before.voters);
+  revise({report("a")});
+  EXPECT_FALSE(entry("a").unstruck);
+  EXPECT_EQ(entry("a").electorate.given_up, Generation{});
+}
+
 TEST_F(Registering, ARegisterThatHasGoneBackOvertakesItsVoters) {
   revise();
   ScopeReport ahead = report("a");

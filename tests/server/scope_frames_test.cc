@@ -31,6 +31,7 @@ class Leases : public AnchorReplies {
   void take_over() {
     frames.reset();
     claimant.emplace(site, electorate, ++terms);
+    claimant->on_entry({.electorate = electorate});
     frames.emplace(*claimant);
     last = {};
     for (auto& [server, voter] : voters)
@@ -221,6 +222,40 @@ TEST_F(Leases, ATimeThatIsStillSteeredGoesOnIntoANewEraByLeasedPins) {
   EXPECT_EQ(last.era, unborn.era);
   EXPECT_TRUE(told_to_first().pins.empty());
   EXPECT_GT(told_to_first().leased.at(0).pin.span.earliest, kZero + 1s + 98ms);
+}
+
+TEST_F(Leases, ATimeThatIsStillSteeredGoesOnIntoANewEraWithNoPermitOrBirth) {
+  ASSERT_TRUE(round(0s, with_base(0s, 100ms, 1ms), std::nullopt));
+  Permit after_a_gap = permit(2s);
+  for (const Duration at : {1s, 2s}) {
+    ++after_a_gap.era.id;
+    auto all = with_lease(at, 10s);
+    for (ProbeReply& reply : all) {
+      reply.era = after_a_gap.era;
+      reply.wider_eras.cluster() = reply.era.id;
+      reply.leased.estimates[0].span = around(at + 100ms, 3ms);
+    }
+    ASSERT_TRUE(round(at, all, at == 1s ? std::nullopt : std::optional{after_a_gap}));
+    EXPECT_EQ(last.era, after_a_gap.era);
+    EXPECT_LT(told_to_first().leased.at(0).pin.span.half_width(), 2ms);
+  }
+}
+
+TEST_F(Leases, NoCreditReachesPastAFrameOnTheVotersDisks) {
+  const auto refusal_of = [&](Duration down_for) {
+    restart_voters();
+    for (auto& [server, voter] : voters)
+      voter.follow(electorate, {era, kZero + 300s + Voter::kAhead + kLease}, true);
+    take_over();
+    auto all = with_base(600s, 0ms, 200ms);
+    for (ProbeReply& reply : all) reply.report.times[Scope::site].estimates[0].basis = kZero + 1s;
+    call(600s);
+    frames->take_word(down_for);
+    round(600s, all, std::nullopt);
+    return frames->refusal();
+  };
+  EXPECT_EQ(refusal_of(299s), "");
+  EXPECT_NE(refusal_of(310s), "");
 }
 
 TEST(Join, OfAnUpgradedGenerationHasNoKeyThatRelease060Knows) {

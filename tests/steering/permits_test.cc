@@ -55,6 +55,35 @@ class Permitting : public Rounds {
   Duration now{};
 };
 
+TEST_F(Permitting, AfterAGapANameGainsOnlyFromWhenItEntersTheTable) {
+  restore(frame, 1s);
+  ScopeTable table{.upgraded = true};
+  const auto near_at_after = [&](Duration by) {
+    advance(by);
+    follow_table(table, frame);
+    return permit_in(frame, site).near_at.value();
+  };
+  const ClusterTime entered = near_at_after(1h);
+  EXPECT_GT(entered, kPinned + now - 1s);
+  table.entries = {{.key = site, .electorate = {.voters = {{1, 2}}}}};
+  EXPECT_EQ(near_at_after(1h), entered);
+  table.entries.clear();
+  const ClusterTime left = near_at_after(1h);
+  EXPECT_GT(left, kPinned + now - 1s);
+}
+
+TEST_F(Permitting, DeletedNamesNeverCrowdTheRostersOutOfAnErasFirstFrame) {
+  ScopeTable table{.upgraded = true};
+  for (ScopeId id = 1; id <= 2 * kMostListedScopes; ++id)
+    table.entries.push_back({.key = {Scope::region, id}});
+  list_old_scopes(Past::leased, roster, table, frame);
+  follow_table(table, frame);
+  EXPECT_EQ(permit_in(frame, site).past, Past::leased);
+  const Permit left_out = permit_in(frame, table.entries.back().key);
+  EXPECT_FALSE(left_out.unborn);
+  EXPECT_FALSE(left_out.near_at);
+}
+
 TEST_F(Permitting, OnePinDoesNotRaiseTheMark) {
   const Pins pins{{1, around(0s, 1ms)}, {2, around(0s, 5ms)}};
   Frame first = next(empty, reports({1, 2}, 0s), pins).value();

@@ -65,7 +65,9 @@ TEST_F(ScopeOffset, ItRisesWithTheClustersWidthNoFasterThanTheSlewAndNeverFalls)
   EXPECT_NEAR(offset_after(2s, 2ms) / 1us, 800, 1);
   EXPECT_EQ(offset_after(1min, 2ms), 4500us);
   EXPECT_EQ(offset_after(2min, 0ms), 4500us);
-  EXPECT_EQ(offset_after(2h, 1s), 125ms);
+  // A site that far off could not be read after a resume with a larger one.
+  EXPECT_EQ(offset_after(1h, 170ms), 71500us);
+  EXPECT_EQ(offset_after(2h, 100ms), 125ms);
 }
 
 TEST_F(ScopeOffset, LostFramesMayHaveRaisedIt) {

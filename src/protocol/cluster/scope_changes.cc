@@ -100,7 +100,8 @@ void follow_roster(ScopeTable& table, const Roster& roster, Generation next) {
     const Wanted& scope = found->second;
     entry.free_at.reset();
     // A scope that returns goes on from what its last voters remember.
-    const Electorate last = std::exchange(entry.last, {});
+    Electorate last = std::exchange(entry.last, {});
+    last.given_up = electorate.given_up;
     const auto listed = [&](ServerId voter) { return has(members, voter); };
     if (last.joint() && std::ranges::all_of(last.all(), listed)) electorate = last;
     const ServerId outsider = outsider_for(scope, roster, electorate.voters.outsider);
@@ -115,7 +116,10 @@ void give_up_voters(ScopeTable& table, const std::vector<ServerId>& down, Genera
   for (ScopeEntry& entry : table.entries) {
     VoterList left = entry.electorate.old.without(down);
     if (left.all().size() == entry.electorate.old.all().size()) continue;
+    if (!entry.unstruck && entry.electorate.old.is_quorum(left.all()))
+      entry.unstruck = FloorKeepers::of(entry.electorate);
     entry.electorate.old = std::move(left);
+    if (!entry.electorate.joint()) entry.unstruck.reset();
     entry.electorate.generation = entry.electorate.old_since = entry.electorate.given_up = next;
   }
 }

@@ -20,6 +20,7 @@ void ScopeFloor::raise(const ScopeFloor& other) {
   saved_horizon = std::max(saved_horizon, other.saved_horizon);
   hold = std::max(hold, other.hold);
   framed_in = std::max(framed_in, other.framed_in);
+  leased_until = std::max(leased_until, other.leased_until);
 }
 
 const ScopeEntry* ScopeTable::find(ScopeKey key) const {

@@ -4,22 +4,21 @@ namespace sc {
 
 Footing footing_of(const Prospects& prospects) {
   using Kind = Footing::Kind;
-  const auto& [era, last, closed, unborn, may_lease, in_era, in_last, heirs, after_wait] =
+  const auto& [era, last, closed, unborn, may_lease, own_eras, voters, heirs, after_wait] =
       prospects;
-  if (era.id == 0 || !in_era) return {};
-  const bool same_era = last.id == 0 || last == era;
-  if (unborn) {
-    if (!may_lease) return {};
-    if (last.id != 0 && !closed && differ_only_by_id(last, era) && in_last && !in_last->lost_until)
-      return {same_era ? Kind::spans : Kind::carry, *in_last, true};
-    return same_era ? Footing{Kind::spans, *in_era, true} : Footing{};
-  }
+  if (era.id == 0 || !voters || (unborn && !may_lease)) return {};
   if (heirs) return {Kind::birth, {.voters = *heirs}};
-  Footing footing{.kind = after_wait ? Kind::wider_time : Kind::spans,
-                  .allowance = after_wait.value_or(*in_era),
-                  .on_last_frame = same_era && !closed};
+  const bool same_era = last.id == 0 || last == era;
+  // What is safe for a steerer that hasn't heard of an era is safe for one that has.
+  const bool carries = !same_era && !closed && !voters->lost_until &&
+                       differ_only_by_id(last, era) && (unborn || !own_eras);
+  Footing footing{.kind = carries ? Kind::carry : Kind::spans,
+                  .allowance = after_wait.value_or(*voters),
+                  .on_last_frame = carries || (same_era && !closed)};
+  if (after_wait) footing.kind = Kind::wider_time;
+  if (unborn && !same_era && !carries) return {};
   // A term that drops its own frame must allow for it as for any that voters have forgotten.
-  footing.allowance.blind |= after_wait ? closed : !footing.on_last_frame;
+  footing.allowance.blind |= !footing.on_last_frame;
   return footing;
 }
 

@@ -30,10 +30,9 @@ struct Prospects {
   bool closed = false;     // the term has closed the scope since that frame
   bool unborn = false;     // the cluster has yet to take first pins of the scope in `era`
   bool may_lease = false;  // the scope may go on by leased pins until then
-  // `Claimant::to_go_on` in each of those two eras.
-  std::optional<Claimant::Allowance> in_era;
-  std::optional<Claimant::Allowance> in_last;
-  std::optional<Claimant::Voters> heirs;  // whose tokens are older than the birth
+  bool own_eras = false;   // its time may be from feature level 4, which no lease bounds
+  std::optional<Claimant::Allowance> voters;  // by `Claimant::to_go_on`
+  std::optional<Claimant::Voters> heirs;      // whose tokens are older than the birth
   // Those that have waited out all leases, if a resume is worth trying.
   std::optional<Claimant::Allowance> after_wait;
 };

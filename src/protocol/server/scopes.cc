@@ -33,10 +33,27 @@ uint32_t rank_of(ServerId self, const std::vector<ServerId>& servers, ServerId l
 
 }  // namespace
 
-Scopes::Scopes(ServerId self, ByteView found, uint64_t seed)
+Scopes::Scopes(ServerId self, ByteView found, const ScopeTable* table, uint64_t seed)
     : self_(self), random_(seed), unreadable_(!found.empty() && records_in(found).empty()) {
   for (const VoterRecord& record : records_in(found))
     seats_.emplace(record.key, Seat{.voter = {record, random_()}});
+  if (table == nullptr) return;
+  note_votes(*table);
+  for (const auto& [key, seat] : seats_) {
+    if (!seat.voter.whole()) older_than_disk_->insert(key);
+  }
+}
+
+// A disk that has seen a table which gave this server no vote in a scope has kept all that the
+// server has accepted there since. The change of voters that came before has handed on the rest.
+void Scopes::note_votes(const ScopeTable& table) {
+  std::set<ScopeKey> votes;
+  for (const ScopeEntry& entry : table.entries) {
+    if (has(entry.electorate.all(), self_) &&
+        (!older_than_disk_ || older_than_disk_->contains(entry.key)))
+      votes.insert(entry.key);
+  }
+  older_than_disk_ = std::move(votes);
 }
 
 // A term carries its voters' wall clocks forward on a timeline that counts a pause short, and their
@@ -58,7 +75,9 @@ void Scopes::advance(LocalTime now, Duration wall, const Absence& absence) {
 
 Scopes::Seat& Scopes::seat_of(ScopeKey key) {
   if (!seats_.contains(key)) seats_.emplace(key, Seat{.voter = {{key}, random_()}});
-  return seats_.at(key);
+  Seat& seat = seats_.at(key);
+  if (older_than_disk_ && !older_than_disk_->contains(key)) seat.voter.keeps_floor();
+  return seat;
 }
 
 ScopeSteerer* Scopes::steerer_of(ScopeKey key) {
@@ -102,8 +121,6 @@ void Scopes::on_message(ServerId from, const Join& join, Mail& out) {
     if (from != self_) seat.unused_since.try_emplace(from, now_);
     joined->wall = wall_;
     out.letters.push_back({from, *joined});
-  } else {
-    seat.awaits_disk = join;
   }
 }
 
@@ -148,15 +165,17 @@ void Scopes::leave_history() {
 }
 
 void Scopes::follow(const ClusterNews& cluster) {
+  if (cluster.latest && !older_than_disk_) note_votes(*cluster.held);
   if (cluster.table == nullptr) return;
   const std::tuple state{cluster.table->written, cluster.latest, cluster.steers};
   if (std::exchange(followed_, state) == state) return;
+  if (cluster.latest) note_votes(*cluster.table);
   if (cluster.latest && std::exchange(strayed_, false)) {
     for (auto& [key, seat] : seats_) {
       const ScopeEntry* entry = cluster.table->find(key);
       const VoterRecord& record = seat.voter.record();
       if (entry == nullptr || entry->electorate.generation < record.electorate.generation)
-        seat = {.voter = {{.key = key, .floor = record.floor}, random_()}};
+        seat = {.voter = {{.key = key, .floor = record.floor, .whole = Wholeness{}}, random_()}};
     }
   }
   std::erase_if(seats_, [&](const auto& seat) {
@@ -258,8 +277,8 @@ void Scopes::on_saved(ByteView records, Mail& out) {
     Seat& seat = seat_of(record.key);
     seat.voter.on_saved(std::move(record));
     const Holder holder = seat.holder;
-    if (const auto message = std::exchange(seat.awaits_disk, std::nullopt))
-      std::visit([&](const auto& held) { on_message(holder.server, held, out); }, *message);
+    if (const auto claim = std::exchange(seat.awaits_disk, std::nullopt))
+      on_message(holder.server, *claim, out);
     seat.holder = holder;  // which has not been heard again
   }
 }

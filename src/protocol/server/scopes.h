@@ -6,8 +6,8 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
-#include <variant>
 #include <vector>
 
 #include "protocol/server/presence.h"
@@ -19,8 +19,9 @@ namespace sc {
 
 class Scopes {
  public:
-  // `found` is what the disk holds of `take_records`, or empty.
-  Scopes(ServerId self, ByteView found, uint64_t seed);
+  // `found` is what the disk holds of `take_records`, or empty. `table` is the disk's too, and null
+  // if that is empty.
+  Scopes(ServerId self, ByteView found, const ScopeTable* table, uint64_t seed);
 
   // True once, if that was no list of records. The disk must then be left as it is.
   bool take_unreadable() { return std::exchange(unreadable_, false); }
@@ -72,10 +73,10 @@ class Scopes {
     ServerId last_backed = 0;
     std::vector<SiteId> crowded_sites;           // by its word
     std::map<ServerId, LocalTime> unused_since;  // those that were given a token, and made no claim
-    std::optional<std::variant<Join, Claim>> awaits_disk;  // the holder's last message
-    std::vector<ServerId> anchors;                         // by the holder's news
-    std::optional<LocalTime> framed_at;                    // when that last had a new frame
-    ClusterTime horizon;                                   // of that frame
+    std::optional<Claim> awaits_disk;            // the holder's last message
+    std::vector<ServerId> anchors;               // by the holder's news
+    std::optional<LocalTime> framed_at;          // when that last had a new frame
+    ClusterTime horizon;                         // of that frame
     std::unique_ptr<ScopeSteerer> steerer;
     ServerId succeeds = 0;     // the steerer that asked for that term
     bool interrupted = false;  // a pause has just ended this server's term
@@ -88,6 +89,7 @@ class Scopes {
   bool steered(const Seat& seat) const;
   Duration silence(const Holder& holder) const;
   Duration patience(const Holder& holder) const;
+  void note_votes(const ScopeTable& table);
   void follow(const ClusterNews& cluster);
   void contend(ScopeKey key, Seat& seat, const ClusterNews& cluster);
 
@@ -95,6 +97,8 @@ class Scopes {
   Random random_;
   bool unreadable_;
   std::map<ScopeKey, Seat> seats_;
+  // Those in which it may have voted on an earlier disk. Absent: any.
+  std::optional<std::set<ScopeKey>> older_than_disk_;
   std::shared_ptr<const Roster> roster_;
   Topology topology_;
   LocalTime now_;

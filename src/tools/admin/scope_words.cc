@@ -44,7 +44,7 @@ bool ScopeWords::follow(ServerId server, const ScopeSteering& scope, Errand& err
   if (word.old_voters_down && scope.generation > errand.generation.value_or(scope.generation)) {
     // That ended the change and the term, so the rest of the word is for the next.
     word.old_voters_down = false;
-    if (!word.down_for) return true;
+    if (!word.down_for && !word.not_before) return true;
   } else if (named_ && scope.ticket != word.ticket) {
     refusal_ = "the scope's steerer or voters have changed meanwhile; see `spanclock status`";
     return true;
