@@ -5,8 +5,8 @@
 #include <miscadmin.h>
 #include <portability/instr_time.h>
 #include <postmaster/bgworker.h>
+#include <postmaster/interrupt.h>
 #include <storage/latch.h>
-#include <tcop/tcopprot.h>
 #include <utils/builtins.h>
 #include <utils/memutils.h>
 #include <utils/timestamp.h>
@@ -38,13 +38,16 @@ static BackgroundWorker worker_for(const char* function, const char* name) {
   return worker;
 }
 
+static void start_closer(void) {
+  BackgroundWorker closer = worker_for("run_closer", "spanclock closer");
+  RegisterDynamicBackgroundWorker(&closer, NULL);
+}
+
 void ensure_closer(void) {
   const LOCKTAG tag = closers_lock();
   if (LockAcquire(&tag, ExclusiveLock, false, true) == LOCKACQUIRE_NOT_AVAIL) return;
   LockRelease(&tag, ExclusiveLock, false);
-  BackgroundWorker closer = worker_for("run_closer", "spanclock closer");
-  closer.bgw_restart_time = 1; /* unless it ends of its own accord */
-  RegisterDynamicBackgroundWorker(&closer, NULL);
+  start_closer();
 }
 
 /* The system cache would fetch the row's toasted values, which takes a database. */
@@ -71,7 +74,7 @@ static void visit(Oid database, int64 round_ns) {
 static void pause_for(long duration_ms) {
   const TimestampTz end = TimestampTzPlusMilliseconds(GetCurrentTimestamp(), duration_ms);
   /* The latch is also set by the news of the last visitor's end. */
-  for (long left_ms = duration_ms; left_ms > 0 && left_ms <= duration_ms;
+  for (long left_ms = duration_ms; left_ms > 0 && left_ms <= duration_ms && !ShutdownRequestPending;
        left_ms = TimestampDifferenceMilliseconds(GetCurrentTimestamp(), end)) {
     WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, left_ms, PG_WAIT_EXTENSION);
     ResetLatch(MyLatch);
@@ -89,9 +92,10 @@ static int64 elapsed_ns(long most_ms) {
   return (int64)(Min(elapsed_ms, (double)most_ms) * 1e6);
 }
 
-/* It ends when no database is left to visit. */
+/* It ends when no database is left to visit. If it is told to end, it leaves a successor, which a
+ * server that is stopping doesn't start. */
 PGDLLEXPORT void run_closer(Datum unused) {
-  pqsignal(SIGTERM, die);
+  pqsignal(SIGTERM, SignalHandlerForShutdownRequest);
   BackgroundWorkerUnblockSignals();
   BackgroundWorkerInitializeConnection(NULL, NULL, 0);
   const LOCKTAG tag = closers_lock();
@@ -105,6 +109,11 @@ PGDLLEXPORT void run_closer(Datum unused) {
     for (int i = 0; i < list_length(databases); ++i) {
       const Oid database = list_nth_oid(databases, i);
       pause_for(pause_ms);
+      if (ShutdownRequestPending) {
+        LockRelease(&tag, ExclusiveLock, true);
+        start_closer();
+        return;
+      }
       if (exists(database))
         visit(database, round_ns);
       else

@@ -4,6 +4,10 @@ Found by a tester of ledgers, a model. After `pg_terminate_backend` on all other
 
 **Cause.** Only a use of the clock started the closer.
 
-**Fix.** The postmaster starts it again after a second, unless it ended because no database was left. **Cost.** None seen.
+**Fix.** A closer that is told to end registers a successor first. A server that is stopping starts none.
+
+**Failed attempt.** A restart time of 1 s passed 19 runs of 20. PostgreSQL 15's postmaster can handle a worker's end just before it sleeps, and then sleeps for the time that it had planned, up to a minute.
+
+**Cost.** `pg_terminate_backend` can no longer stop it.
 
 **Test.** The case `ended_worker_stays_away`.
