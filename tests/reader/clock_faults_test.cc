@@ -441,7 +441,7 @@ TEST_F(ClockFaults, AnUnreadableVmClockIsNamedAndWatchedOnceItIsReadable) {
   EXPECT_EQ(code, 0);
 }
 
-TEST_F(ClockFaults, OnlyAHandleThatNeverHadTheVmClockReadsWithoutIt) {
+TEST_F(ClockFaults, NoHandleOpensWithoutTheVmClockThatItsPageBeganWith) {
   const int code = with_own_tmpfs("/dev", [&] {
     std::array<uint64_t, 512> words{0x4b4c4356 | uint64_t{4096} << 32, 1, 5};
     std::ofstream mock("/dev/vmclock0");
@@ -458,14 +458,13 @@ TEST_F(ClockFaults, OnlyAHandleThatNeverHadTheVmClockReadsWithoutIt) {
     unlink("/dev/vmclock0");
     EXPECT_THAT(unused_vmclock(host.clock().options()),
                 testing::Optional(testing::HasSubstr("pass the device in")));
-    const spanclk::Clock lacking(page);
+    spanclock* lacking = nullptr;
+    EXPECT_EQ(spanclock_open(page.c_str(), &lacking), SPANCLOCK_ERR_NO_CLOCK);
     ++words[2];
     write();
     EXPECT_EQ(settled_read(watching), SPANCLOCK_ERR_CLOCK_BREAK);
-    EXPECT_EQ(settled_read(lacking), SPANCLOCK_OK);
     host.sync();
     EXPECT_EQ(settled_read(watching), SPANCLOCK_OK);
-    EXPECT_EQ(settled_read(lacking), SPANCLOCK_OK);
     return 0;
   });
   if (code == kNotPermitted) GTEST_SKIP() << "this user may not make a mount namespace";

@@ -1,5 +1,7 @@
 # A step by zero ended the era
 
+**Open again:** [the fix hid a real step](late-count-hides-two-steps.md), and is undone.
+
 Found by a model that studied public reports, on an emulated Linux 6.1. Software clocks had hidden it.
 
 The wall clock was stepped back by 1 ms, and 100 ms later by zero, as chronyd before 4.8 does when it starts. Each daemon dropped its time. With all of them on that machine, the era ended.

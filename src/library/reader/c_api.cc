@@ -218,7 +218,8 @@ const char* spanclock_strerror(int error) {
     case SPANCLOCK_ERR_VERSION:
       return "the page's format is too new for this library, or the agent too old for this call";
     case SPANCLOCK_ERR_NO_CLOCK:
-      return "can't open a clock that the agent uses: /proc, its VMClock or its software clock";
+      return "can't open a clock that the agent uses: mount /proc, and pass in /dev/vmclock0 or "
+             "set vmclock = \"none\" in agent.toml";
     case SPANCLOCK_ERR_ARGUMENT:
       return "invalid argument";
     case SPANCLOCK_ERR_SYSTEM:

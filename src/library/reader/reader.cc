@@ -83,8 +83,9 @@ int Reader::attach() try {
   const uint64_t late_word = page->late_vmclock();
   const bool late = late_word != 0;
   ClockOptions clocks = agents_clocks(notes->clock, late_word);
-  // A handle that has watched the device never goes on without it.
-  const bool lacks = (current == nullptr || current->source.options().vmclock != clocks.vmclock) &&
+  // A device that appears late takes no reads away, but a handle that has watched it needs it.
+  const bool lacks = clocks != notes->clock &&
+                     (current == nullptr || current->source.options().vmclock != clocks.vmclock) &&
                      lacks_vmclock(clocks);
   if (lacks) clocks.vmclock = kNoVmClock;
   auto source = ClockSource::open(clocks);

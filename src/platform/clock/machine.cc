@@ -138,6 +138,13 @@ bool counter_is_cycles() {
   return answer;
 }
 
+// Linux's own raw clock may equal its monotonic one too, but its coarse clocks tick.
+bool counter_follows_slews() {
+  if (coarse_clocks_may_tick(/*in_doubt=*/true)) return false;
+  const auto raw = bracketed(CLOCK_MONOTONIC, [] { return system_clock(CLOCK_MONOTONIC_RAW); });
+  return raw.before <= raw.value && raw.value <= raw.after;
+}
+
 Result<Machine> Machine::identify() {
   const uint64_t boot = TRY(boot_id());
   const std::string offsets = TRY(namespace_offsets());

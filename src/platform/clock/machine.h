@@ -50,6 +50,12 @@ inline uint64_t cycles_in_order() {
 // the witness is no second clock. The answer may be a second old.
 bool counter_is_cycles();
 
+// Whether the counter runs fast or slow while NTP slews the machine, by up to a tenth. gVisor has
+// no unslewed clock, and nothing in it tells the cycle counter's true rate.
+bool counter_follows_slews();
+inline constexpr std::string_view kSlewedCounter =
+    "this sandbox's clocks follow the machine's slews, as under gVisor, so reads could be wrong";
+
 // A process outlives these values only if it is checkpointed and restored, or forked into another
 // time namespace. Its counter then parts from the witness, and it asks again.
 struct Machine {

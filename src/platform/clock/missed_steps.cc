@@ -8,11 +8,9 @@
 namespace sc {
 namespace {
 
-// The kernel counts a step at the end of the system call that makes it, usually microseconds later.
-// Until then, a count may be of a step that a look has already found in the sum.
-constexpr Duration kKernelsLag = 2ms;
-// A test counts its step of a software clock itself, and may be held up like any process.
-constexpr Duration kSoftwareLag = kLongestAbsence;
+// The kernel counts a step at the end of the system call that makes it, whose caller may be held up
+// like any process. Until then, a count may be of a step that a look has already found in the sum.
+constexpr Duration kKernelsLag = kLongestAbsence;
 
 Duration tai_offset() {
   timespec tai{};
@@ -35,9 +33,13 @@ MissedSteps::MissedSteps(const ClockSource& source)
     : sum_(source.wall_steps()), tai_(tai_offset()), tally_(source) {}
 
 uint64_t MissedSteps::observe(const ClockSource& source, Duration sum, uint64_t count) {
-  uint64_t seen = tally_.known;
-  if (std::exchange(sum_, sum) != sum) ++seen;
-  if (const Duration tai = tai_offset(); std::exchange(tai_, tai) != tai) ++seen;
+  const bool stepped = std::exchange(sum_, sum) != sum;
+  const Duration tai = tai_offset();
+  // A change of TAI's offset is counted only by an alarm that had rung before it. Beside a step it
+  // accounts for no count: it may have come first, or be the same event, as a leap second is.
+  const bool counted_tai = std::exchange(tai_, tai) != tai && tally_.has_rung;
+  tally_.has_rung = count > 0;
+  const uint64_t seen = tally_.known + (stepped || counted_tai ? 1 : 0);
   const uint64_t known = std::max(seen, count);
   missed_ += known - seen;
   const bool rose = std::exchange(tally_.known, known) != known;
@@ -45,7 +47,7 @@ uint64_t MissedSteps::observe(const ClockSource& source, Duration sum, uint64_t 
 
   const Duration now = source.machine().counter();
   if (!rose && now < counted_by_) return missed_;
-  counted_by_ = now + (source.is_software() ? kSoftwareLag : kKernelsLag);
+  counted_by_ = now + kKernelsLag;
   if (rose) return missed_;
   // The old tally runs on until the new one has begun, so no step falls between them.
   Tally fresh(source);

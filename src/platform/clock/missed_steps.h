@@ -38,11 +38,12 @@ class MissedSteps {
 
     std::shared_ptr<const WallStepAlarm> alarm;  // none on a software clock
     uint64_t software_base = 0;
-    uint64_t known = 0;  // those that were seen, or found to have been missed
+    uint64_t known = 0;     // those that were seen, or found to have been missed
+    bool has_rung = false;  // by the last look
   };
 
   Duration sum_;  // read before the tally begins, so that a step in between is not taken for missed
-  Duration tai_;  // its offset. The kernel counts a change of that too
+  Duration tai_;  // its offset. The kernel may count a change of that too
   Tally tally_;
   Duration counted_by_{};  // when the tally will have all that is `known`, by the machine's counter
   uint64_t missed_ = 0;

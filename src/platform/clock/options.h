@@ -20,7 +20,8 @@ struct ClockOptions {
 };
 
 // Whether these options, as a page gives them, name the default VMClock, and this process has no
-// such device or may not open it, as in most containers. It then reads as a host without one does.
+// such device or may not open it, as in most containers. It then reads only if the page began
+// without the device.
 bool lacks_vmclock(const ClockOptions& in_use);
 
 // A sentence with the remedy, if the machine has a VMClock and these options, as a Clock or a page

@@ -16,7 +16,7 @@ constexpr size_t kVersionAt = 8;
 constexpr size_t kDisruptionMarkerAt = 16;
 constexpr size_t kGenerationCounterAt = 104;
 
-// Libraries before 0.7.0 must be able to open what the agent names.
+// Readers must be able to open what the agent names.
 bool everyone_may_read(const char* path) {
   struct stat status{};
   return stat(path, &status) == 0 && (status.st_mode & S_IROTH) != 0;
@@ -43,8 +43,9 @@ bool lacks_vmclock(const ClockOptions& in_use) {
 std::optional<std::string> unused_vmclock(const ClockOptions& in_use) {
   if (lacks_vmclock(in_use))
     return fmt::format(
-        "the agent watches the VMClock {}, but this process can't open it, so reads here notice a "
-        "migration or a restore only once the agent has; pass the device in",
+        "the agent watches the VMClock {}, but this process can't open it, so reads here fail, or "
+        "miss a migration if the agent took the device up late; pass the device in, or set vmclock "
+        "= \"none\" in agent.toml",
         kVmClockDevice);
   if (in_use != ClockOptions{"", kNoVmClock} || !FileId::at(kVmClockDevice)) return std::nullopt;
   const char* cause = everyone_may_read(kVmClockDevice)

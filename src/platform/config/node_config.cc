@@ -112,6 +112,7 @@ Result<AgentConfig> load_agent_config(const Path& file) {
   config.poll = top.duration("poll_ms", 1ms, 1, 60'000);
   config.listen = read_address(top, "listen");
   config.vmclock = read_vmclock(top);
+  config.slews_within_oscillator_ppm = top.flag("slews_within_oscillator_ppm").value_or(false);
   config.ntp = read_loopback(top, "ntp", "127.0.0.1:734");
   config.clockbound_dir = top.path("clockbound_dir").value_or(Path{});
   config.software_clock = top.table("testing").path("software_clock").value_or(Path{});
@@ -174,6 +175,7 @@ Result<> write_config(const Path& file, const AgentConfig& config, Sync sync) {
   out.path("keys", config.keys);
   out.path("page", config.page);
   if (config.poll) out.raw("poll_ms", fmt::format("{}", *config.poll / 1.0ms));
+  if (config.slews_within_oscillator_ppm) out.raw("slews_within_oscillator_ppm", "true");
   out.address("ntp", config.ntp);
   out.path("clockbound_dir", config.clockbound_dir);
   out.address("listen", config.listen);

@@ -56,7 +56,8 @@ struct AgentConfig {
   std::string vmclock;            // as in ClockOptions
   std::string name;               // what `spanclock hosts` calls it; empty: the machine's hostname
   std::optional<Address> ntp;     // where to serve NTP, on loopback
-  Path clockbound_dir;            // where to publish ClockBound's segments; empty: nowhere
+  bool slews_within_oscillator_ppm = false;  // the operator's word, for counter_follows_slews
+  Path clockbound_dir;  // where to publish ClockBound's segments; empty: nowhere
   // [testing]
   Path software_clock;
 

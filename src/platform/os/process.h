@@ -62,6 +62,9 @@ std::optional<pid_t> ended_child();
 // The program `name` in this program's own folder.
 Path sibling_program(std::string_view name);
 
+// A standard stream that is closed stays unusable, but no file or socket takes its number.
+void fill_closed_streams();
+
 // Raises the limit on open files as far as is allowed.
 void raise_file_limit();
 

@@ -6,6 +6,7 @@
 
 #include "library/feeds/feeds.h"
 #include "library/feeds/segment_watcher.h"
+#include "platform/clock/machine.h"
 #include "platform/config/key_files.h"
 #include "platform/os/background.h"
 #include "platform/os/log.h"
@@ -181,6 +182,7 @@ int complain(const std::string& error, int status) {
 }
 
 int run(int argc, char** argv) {
+  fill_closed_streams();
   const auto options = parse_options(argc, argv);
   if (!options) return complain(options.error(), kBadInput);
   if (const auto& text = options->print) {
@@ -193,6 +195,14 @@ int run(int argc, char** argv) {
   const auto files = read_files(*options);
   if (!files) return complain(files.error(), kBadInput);
   const AgentConfig& config = files->config;
+  if (counter_follows_slews() && !config.slews_within_oscillator_ppm) {
+    return complain(
+        fmt::format("{}. Run the agent and its readers outside it, or use remote reads. If the "
+                    "machine's slew and its oscillator's error together never pass oscillator_ppm, "
+                    "set slews_within_oscillator_ppm = true in {}",
+                    kSlewedCounter, options->config),
+        kFailed);
+  }
   const auto watcher = config.clockbound_dir.empty()
                            ? Fd()
                            : start_segment_watcher(config.page, config.clockbound_dir);

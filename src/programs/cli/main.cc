@@ -7,6 +7,7 @@
 #include <new>
 #include <set>
 
+#include "platform/os/process.h"
 #include "programs/cli/arguments.h"
 
 namespace sc::cli {
@@ -88,10 +89,7 @@ std::vector<std::string> words_to_parse(std::span<char*> arguments) {
 void catch_own_failures() {
   // With a handler the write fails instead. SIG_IGN would pass on to the nodes of `cluster up`.
   for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, [](int) {});
-  // A closed stream stays unusable, but no file or socket takes its number.
-  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
-  }
+  fill_closed_streams();
   std::set_new_handler([] {
     std::fputs("spanclock: out of memory\n", stderr);
     std::_Exit(static_cast<int>(own_failure()));

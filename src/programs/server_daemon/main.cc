@@ -1,8 +1,10 @@
 
 #include <CLI/CLI.hpp>
 
+#include "platform/clock/machine.h"
 #include "platform/config/key_files.h"
 #include "platform/os/log.h"
+#include "platform/os/process.h"
 #include "programs/server_daemon/daemon.h"
 
 namespace {
@@ -11,6 +13,7 @@ constexpr int kFailed = 1;
 constexpr int kBadUsage = 2;
 
 int run(int argc, char** argv) {
+  sc::fill_closed_streams();
   std::string file = sc::kDefaultServerConfig;
   std::string data_dir;
   std::string note_dir;
@@ -39,6 +42,11 @@ int run(int argc, char** argv) {
     return kBadUsage;
   }
   if (check_only) return 0;
+  if (sc::counter_follows_slews()) {
+    sc::write_log(sc::Level::error,
+                  fmt::format("{}. Run the server outside it", sc::kSlewedCounter));
+    return kFailed;
+  }
   if (!data_dir.empty()) config->data_dir = data_dir;
   if (!note_dir.empty()) config->note_dir = note_dir;
   const auto outcome = sc::run_server(*config, *keys);

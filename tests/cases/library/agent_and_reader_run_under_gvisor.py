@@ -1,5 +1,6 @@
-"""Right: under gVisor an agent syncs, its reads are in order with those outside, and it stops on
-SIGTERM. Reads go on after that.
+"""Right: under gVisor, whose counter follows the machine's slews, an agent refuses to start and
+names the remedy. Told that slews are small, it syncs, its reads are in order with those outside,
+and it stops on SIGTERM. Reads go on after that.
 Trigger: gVisor, whose coarse clocks are its fine ones. In the control the same runs without it."""
 
 import json
@@ -16,7 +17,9 @@ BOOT_ID = """mount -t tmpfs none /proc/sys/kernel; mkdir /proc/sys/kernel/random
 echo 12345678-1234-1234-1234-123456789012 >/proc/sys/kernel/random/boot_id"""
 # Each line of input gets one of output: a read, after the command in that line.
 INSIDE = """mount -t tmpfs none /mnt
-spanclock-agent --config /run/t/c/hosts/east/agent.toml --data-dir /mnt/d --page /mnt/page &
+agent="spanclock-agent --data-dir /mnt/d --page /mnt/page --config /run/t/c/hosts/east"
+echo $(timeout 10 $agent/agent.toml 2>&1 | grep -c slews_within_oscillator_ppm)
+$agent/declared.toml &
 while read -r command; do
   eval "$command"
   echo $(timeout -s KILL 20 spanclock now --page /mnt/page | awk '/^(earl|late)/ {print $3}')
@@ -29,6 +32,8 @@ agent()
 outside = handle()
 if not ready(outside):
     sys.exit(2)
+usual = Path("c/hosts/east/agent.toml").read_text()
+Path("c/hosts/east/declared.toml").write_text(f"slews_within_oscillator_ppm = true\n{usual}")
 Path("config.json").write_text(json.dumps({
     "ociVersion": "1.0.0",
     "root": {"path": "/", "readonly": True},
@@ -65,6 +70,9 @@ def read_inside(after: str = "") -> bool:
     return bool(span)
 
 
+assert inside.stdout
+if inside.stdout.readline() == ("1\n" if "control" in sys.argv else "0\n"):
+    wrong("the agent must refuse to start under gVisor, and only there")
 deadline = time.monotonic() + 60
 while not read_inside():
     if time.monotonic() > deadline:

@@ -91,10 +91,10 @@ disrupt(writer, 6, stranded=set(), watching={"new node", "open handle"})
 writer = restart(writer, new_page=False)
 disrupt(writer, 7, stranded=set(), watching={"new node", "open handle"})
 
-# As after a reboot. One page can't both protect an old library and serve one that lacks the device.
+# As after a reboot. A page that begins with the device serves no reader that lacks it.
 writer = restart(writer, new_page=True)
 clock = handle()
-stranded = set() if control else {"old pod"}
+stranded = set() if control else {"old pod", "new pod"}
 expect(stranded, "on a page that began with the device", soon=True)
 disrupt(writer, 8, stranded, watching={"new node", "old node", "open handle"})
 print("every reader kept what it had")
