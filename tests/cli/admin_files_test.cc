@@ -43,9 +43,39 @@ TEST(Seen, ThatIsDamagedLeavesStraysKnownByLatest) {
   std::string text = must(read_file(latest));
   text.replace(text.find("addresses"), std::string::npos,
                "addresses = [\"127.0.0.1:1\"]\nsaved = 99\nbranch = 1\n");
-  must(replace_file(latest, as_bytes(text), Sync::none));
+  for (const Path& file : {latest, cluster.dir() / "admin.toml.vouched"})
+    must(replace_file(file, as_bytes(text), Sync::none));
   must(replace_file(cluster.dir() / "admin.toml.seen", as_bytes(""), Sync::none));
   EXPECT_TRUE(ended(cluster.admin({"member", "list"}), 3, "only strays answer"));
+}
+
+// Gives the file another last change, and keeps its addresses.
+void set_change(const Path& file, std::string_view change) {
+  std::string text = must(read_file(file));
+  text.replace(text.find("saved ="), std::string::npos, change);
+  must(replace_file(file, as_bytes(text), Sync::none));
+}
+
+TEST(Seen, TakesNoOtherBranchFromAnOlderCommandUntilLatestIsDeleted) {
+  const TestCluster cluster({.servers = 1});
+  const Path latest = cluster.dir() / "admin.toml.latest";
+  ASSERT_TRUE(ended(cluster.admin({"member", "list"}), 0));
+  set_change(latest, "saved = 901\nbranch = 900\n");
+  EXPECT_EQ(cluster.admin({"member", "list"}).err, "");
+  set_change(cluster.dir() / "admin.toml.vouched", "saved = 901\nbranch = 900\n");
+  remove(latest);
+  EXPECT_EQ(cluster.admin({"member", "list"}).err, "");
+}
+
+TEST(Seen, TellsOfALostChangeUntilRecoverIsRun) {
+  const TestCluster cluster({.servers = 1});
+  ASSERT_TRUE(ended(cluster.admin({"member", "list"}), 0));
+  for (const char* file : {"admin.toml.latest", "admin.toml.vouched"})
+    set_change(cluster.dir() / file, "saved = 7\nbranch = 1\n");
+  EXPECT_TRUE(ended(cluster.admin({"status"}), 0, "lack change 7"));
+  EXPECT_TRUE(ended(cluster.admin({"settings", "set", "--poll-ms", "150"}), 0, "lack change 7"));
+  EXPECT_TRUE(ended(cluster.admin({"recover"}), 0, "lack change 7"));
+  EXPECT_EQ(cluster.admin({"member", "list"}).err, "");
 }
 
 TEST(Seen, ThatCannotBeWrittenIsReported) {

@@ -45,6 +45,30 @@ TEST(Epochs, RiseThoughTheSameDisksComeBackAgainAndAgain) {
   }
 }
 
+TEST(Epochs, KeepToTheLatestWallClockWhoeverWins) {
+  World world({.members = 3, .first_counter = std::nullopt});
+  const Disks founding = disks_of(world);
+  for (Index fast = 0; fast < 3; ++fast) {
+    world[fast].wall_error = (fast + 1) * 20s;
+    for (int round = 0; round < 8; ++round) {
+      const Epoch epoch = next_epoch(world, round == 0 ? founding : disks_of(world));
+      const Duration date = kFirstDate + world.now().time_since_epoch() + world[fast].wall_error;
+      ASSERT_LT(abs(date - static_cast<int64_t>(epoch) * 1us), 10s) << fast << ", round " << round;
+    }
+  }
+}
+
+TEST(Epochs, LeapNoFurtherThanTheClocksAreBehind) {
+  World world({.members = 1, .first_counter = std::nullopt});
+  const Disks founding = disks_of(world);
+  world[0].wall_error = 20s;
+  next_epoch(world, founding);
+  world[0].wall_error = 0s;
+  const Epoch leapt = next_epoch(world, disks_of(world));
+  world.run(41s);
+  EXPECT_GT(next_epoch(world, founding), leapt);
+}
+
 // A million draws would collide here 86 times in 100.
 TEST(Epochs, DoNotRepeatOnAClockThatIsResetAtEachBoot) {
   for (const Duration error : {-57 * 8766h, 150 * 8766h}) {

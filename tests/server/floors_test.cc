@@ -157,6 +157,37 @@ TEST(ServerFloors, EachEndDisprovesOneForItself) {
   EXPECT_EQ(std::get<PollReply>(mail.letters.at(0).message).floor, 0ms);
 }
 
+// A server on an empty disk, whose own round trips keep to the floor.
+TEST(ServerFloors, ADisproofIsLearntFromTwoOtherServers) {
+  auto roster = roster_with(8ms);
+  roster->members.push_back({"far2", "b"});
+  roster->settings.unmasked_sites = {"a"};
+  Timekeeper near(roster->members.front(), {}, 1, {{7, kSent}});
+  near.set_roster(roster);
+  near.set_frame({.era = kEra, .anchors = {id_of("far"), id_of("far2")}});
+  Mail polls;
+  near.on_timer(polls);
+  Mail mail;
+  near.advance({{7, kBack}}, mail);
+  std::vector<PollReply> told;
+  for (const auto& letter : polls.letters) {
+    const PollReply reply{.nonce = std::get<Poll>(letter.message).nonce,
+                          .oscillator = 7,
+                          .received = kSent + 10ms,
+                          .replied = kSent + 10ms,
+                          .disproof = {{id_of("a"), 8ms}}};
+    near.on_message(letter.to, reply, kBack, mail);
+    near.on_message(letter.to, Poll{1}, kBack, mail);
+    told.push_back(std::get<PollReply>(mail.letters.back().message));
+  }
+  ASSERT_EQ(told.size(), 2);
+  EXPECT_EQ(told[0].floor, 8ms);
+  EXPECT_FALSE(told[0].disproof);
+  EXPECT_EQ(told[1].floor, 0ms);
+  EXPECT_EQ(told[1].disproof.value().site, id_of("b"));
+  EXPECT_FALSE(near.disproofs().empty());
+}
+
 // The steerer would add a raised floor to a packet that took less. It may know of the rise before
 // this server does, so each link says which floor its own packets kept to.
 TEST(ServerFloors, ALinkIsReportedWithTheFloorOfItsOwnTime) {

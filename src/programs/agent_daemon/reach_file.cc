@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/wire/codec.h"
+#include "common/wire/digest.h"
 #include "platform/os/log.h"
 #include "platform/page/page.h"
 #include "programs/agent_daemon/doubt_book.h"
@@ -60,6 +61,25 @@ std::string ReachFile::name_for(const Path& page) {
                      id_of(read_file("/etc/machine-id").value_or("") + page.native()));
 }
 
+std::optional<ReachFile::Stored> ReachFile::unpack(ByteView bytes) {
+  Stored stored;
+  Decoder decoder(bytes);
+  decoder(stored);
+  if (!decoder.ok()) return std::nullopt;
+  const ByteView body = bytes.first(bytes.size() - decoder.rest().size());
+  const bool whole = stored.version == 1 ? decoder.rest().empty()
+                                         : decode<Digest>(decoder.rest()) == digest_of(body);
+  if (!whole) return std::nullopt;
+  stored.version = Stored{}.version;
+  return stored;
+}
+
+Bytes ReachFile::packed() const {
+  Bytes bytes = encode(stored_);
+  Encoder{bytes}(digest_of(bytes));
+  return bytes;
+}
+
 ReachFile::ReachFile(Path path, ClusterId cluster)
     : path_(std::move(path)), stored_{.cluster = cluster} {
   if (path_.empty()) return;
@@ -67,7 +87,7 @@ ReachFile::ReachFile(Path path, ClusterId cluster)
   reading.start([file = path_] { return read_file_if_present(file); });
   const auto read = reading.collect(kPatience);
   const Bytes bytes = read ? read->value_or(std::nullopt).value_or(Bytes{}) : Bytes{};
-  if (const auto left = decode<Stored>(bytes)) {
+  if (const auto left = unpack(bytes)) {
     if (left->cluster == cluster) stored_ = *left;
   } else if (!read || !*read || !bytes.empty()) {
     log(Level::warning, "cannot read {}, so the list of doubtful windows may miss an earlier jump",
@@ -123,7 +143,7 @@ void ReachFile::save(LocalTime now) {
     unsaved_ |= !*written;
   }
   if (!unsaved_ || writing_.running() || (failed_ && abs(now - *failed_) < kRetry)) return;
-  writing_.start([file = path_, bytes = encode(stored_)] {
+  writing_.start([file = path_, bytes = packed()] {
     return make_folder(file.parent_path(), Sync::durable).and_then([&] {
       return replace_file(file, bytes, Sync::durable);
     });

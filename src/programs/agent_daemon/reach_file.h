@@ -79,15 +79,18 @@ class ReachFile {
     void fields(auto& visit) { visit(boot, home, floor); }
   };
   struct Stored {
-    uint8_t version = 1;
+    uint8_t version = 2;  // the file ends with a digest of all this, unless it has version 1
     ClusterId cluster = 0;
     PerScope<std::optional<Reach>> scopes;
     PerScope<std::optional<Reboot>> reboots;
     Disproof disproof;
 
     void fields(auto& visit) { visit(version, cluster, scopes, reboots, disproof); }
-    bool valid() const { return version == 1; }
+    bool valid() const { return version == 1 || version == 2; }
   };
+
+  static std::optional<Stored> unpack(ByteView bytes);
+  Bytes packed() const;
 
   Path path_;
   Stored stored_;

@@ -108,6 +108,7 @@ struct TransferOptions : AdminOptions {
 
 struct RecoverOptions : AdminOptions {
   bool no_host_survived = false;
+  bool silent_hosts_down = false;
   bool trust_wall_clocks = false;
   bool trust_hosts = false;
   std::optional<ClusterTime> not_before;

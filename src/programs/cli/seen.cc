@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <limits>
+#include <tuple>
 
 #include "platform/config/table.h"
 
@@ -19,31 +20,66 @@ std::string cluster_text(ClusterId cluster) { return fmt::format("{:016x}", clus
 
 Path latest_file(const Path& config) { return config.native() + ".latest"; }
 
+Path vouched_file(const Path& config) { return config.native() + ".vouched"; }
+
 std::set<std::string> set_of(const Table& table, std::string_view key) {
   const auto texts = table.texts(key).value_or(std::vector<std::string>{});
   return {texts.begin(), texts.end()};
 }
 
-Result<Latest> read_latest(const Path& file, ClusterId cluster) {
+struct LatestNote {
+  Latest latest;
+  std::optional<uint64_t> lost_change;
+};
+
+// Nothing if there is no such file, or if it is another cluster's.
+Result<std::optional<LatestNote>> read_latest(const Path& file, ClusterId cluster) {
   const auto content = TRY(read_file_if_present(file));
-  if (!content) return Latest{};
+  if (!content) return std::nullopt;
   const Table table = TRY(Table::parse(as_text(*content), file));
   table.require({"version", "cluster", "addresses", "saved", "branch"});
   table.integer("version", 1, kLatestVersion);
   const bool ours = table.text("cluster") == cluster_text(cluster);
-  Latest latest{set_of(table, "addresses")};
-  latest.saved = table.integer("saved", 0, kLargest).value_or(0);
-  latest.branch = table.integer("branch", 0, kLargest).value_or(0);
-  return table.finish(ours ? latest : Latest{});
+  LatestNote note;
+  note.lost_change = table.integer("lost", 1, kLargest);
+  note.latest.addresses = set_of(table, "addresses");
+  note.latest.saved = table.integer("saved", 0, kLargest).value_or(0);
+  note.latest.branch = table.integer("branch", 0, kLargest).value_or(0);
+  note = TRY(table.finish(std::move(note)));
+  if (!ours) return std::nullopt;
+  return note;
 }
 
-Result<> write_latest(const Path& file, ClusterId cluster, const Latest& latest) {
+Result<> write_latest(const Path& file, ClusterId cluster, const LatestNote& note) {
+  const auto& [latest, lost_change] = note;
   const std::string text = fmt::format(
       "# The cluster as `spanclock` last saw it. Commands tell strays by it.\n"
-      "version = {}\ncluster = \"{}\"\naddresses = {}\nsaved = {}\nbranch = {}\n",
+      "version = {}\ncluster = \"{}\"\naddresses = {}\nsaved = {}\nbranch = {}\n{}",
       kLatestVersion, cluster_text(cluster),
-      toml_list({latest.addresses.begin(), latest.addresses.end()}), latest.saved, latest.branch);
+      toml_list({latest.addresses.begin(), latest.addresses.end()}), latest.saved, latest.branch,
+      lost_change ? fmt::format("lost = {}\n", *lost_change) : "");
   return replace_file(file, as_bytes(text), Sync::durable);
+}
+
+// The copy comes first, since an old one counts again once the other file is back.
+Result<> store_latest(const Path& config, ClusterId cluster, const Seen& seen) {
+  TRY(write_latest(vouched_file(config), cluster, {seen.latest, seen.lost_change}));
+  return write_latest(latest_file(config), cluster, {seen.latest});
+}
+
+// The copy counts only beside the file that operators delete. Of what an older command has written
+// there, only further changes on the same branch need nobody's word.
+Result<> add_latest(const Path& config, ClusterId cluster, Seen& seen) {
+  const auto shared = TRY(read_latest(latest_file(config), cluster));
+  if (!shared) return {};
+  seen.latest = shared->latest;
+  const auto copy = read_latest(vouched_file(config), cluster).value_or(std::nullopt);
+  if (!copy) return {};
+  seen.latest_is_copied = copy->latest == shared->latest;
+  seen.lost_change = copy->lost_change;
+  if (shared->latest.branch != copy->latest.branch || shared->latest.saved < copy->latest.saved)
+    seen.latest = copy->latest;
+  return {};
 }
 
 Result<Seen> read_seen(const Path& file, ClusterId cluster) {
@@ -68,12 +104,14 @@ Result<Seen> read_seen(const Path& file, ClusterId cluster) {
 Path seen_file(const Path& config) { return config.native() + ".seen"; }
 
 Result<Latest> load_latest(const Path& config, ClusterId cluster) {
-  return read_latest(latest_file(config), cluster);
+  Seen seen;
+  TRY(add_latest(config, cluster, seen));
+  return seen.latest;
 }
 
 Result<Seen> load_seen(const Path& config, ClusterId cluster) {
   Seen seen = TRY(read_seen(seen_file(config), cluster));
-  seen.latest = load_latest(config, cluster).value_or(Latest{});
+  std::ignore = add_latest(config, cluster, seen);
   return seen;
 }
 
@@ -93,8 +131,7 @@ Result<> store_seen(const Path& config, ClusterId cluster, Seen seen, const Late
   TRY(take_lock(only_writer, config, kLockPatience));
   Result<Seen> loaded = load_seen(config, cluster);
   // Commands go by the other file all the same, so that one must not fall behind.
-  if (!loaded && seen.latest != began_with)
-    TRY(write_latest(latest_file(config), cluster, seen.latest));
+  if (!loaded && seen.latest != began_with) TRY(store_latest(config, cluster, seen));
   Seen stored = TRY(std::move(loaded));
   seen.names.merge(stored.names);
   seen.era = std::max(seen.era, stored.era);
@@ -108,8 +145,10 @@ Result<> store_seen(const Path& config, ClusterId cluster, Seen seen, const Late
       kVersion, cluster_text(cluster), toml_list({seen.names.begin(), seen.names.end()}),
       toml_list({seen.addresses.begin(), seen.addresses.end()}), seen.era);
   TRY(replace_file(seen_file(config), as_bytes(text), Sync::durable));
-  if (seen.latest == stored.latest) return {};
-  return write_latest(latest_file(config), cluster, seen.latest);
+  if (seen.latest == stored.latest && seen.lost_change == stored.lost_change &&
+      (stored.latest_is_copied || !seen.latest_is_copied))
+    return {};
+  return store_latest(config, cluster, seen);
 }
 
 }  // namespace sc::cli

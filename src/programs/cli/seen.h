@@ -1,6 +1,6 @@
 #pragma once
 
-// The two files beside an admin configuration, in which commands note what they have seen of the
+// The files beside an admin configuration, in which commands note what they have seen of the
 // cluster. With them they find the cluster once all seeds are replaced, tell it from strays, and
 // tell that its servers' disks have gone back.
 
@@ -20,6 +20,11 @@ struct Seen {
   std::set<std::string> addresses;  // of the latest members
   uint64_t era = 0;                 // the id of the newest; 0: none
   Latest latest;                    // in a file of its own, so that it can be deleted alone
+  // Commands of 0.6.0 write there whatever servers they meet, so another file has a copy that they
+  // don't know of. False while the two differ.
+  bool latest_is_copied = false;
+  // A change that was seen from here, and that the cluster has lost, until `recover` has said so.
+  std::optional<uint64_t> lost_change;
 
   bool operator==(const Seen&) const = default;
 };

@@ -31,6 +31,8 @@ class Session {
   const Latest& latest() const { return seen_.latest; }
   // The servers that answer are the cluster from now on, whatever they lack.
   void take_for_cluster(ClusterView& view);
+  // `recover` has been run, which ends the warning of a lost change.
+  void accept_loss();
   // As `run`, but an error stops the command.
   ClusterView achieve(Goal goal);
   void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
@@ -59,6 +61,8 @@ class Session {
 
   // Other commands, or the operator, may have changed the files, and must not be undone.
   void read_again();
+  void note_latest(Seen& seen, const ClusterView& view, const Latest& began_with);
+  void tell_of_loss(uint64_t change);
   void store(Seen seen, const Latest& began_with);
 
   Path given_config_;
@@ -68,6 +72,7 @@ class Session {
   Seen seen_;
   std::optional<std::string> unreadable_;  // why `seen_` began empty
   bool warned_ = false;
+  bool told_of_loss_ = false;
   bool shows_strays_ = false;
   bool only_reads_ = false;
   AdminClient client_{{}};

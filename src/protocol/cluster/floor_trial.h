@@ -24,6 +24,7 @@ class FloorTrial {
   static FloorTrial lost();
 
   bool disproved() const { return state_ != State::upheld; }
+  bool is_lost() const { return state_ == State::lost; }  // no exchange can restore it
   // A few more exchanges with this site may restore the floor.
   bool verdict_near() const;
   // `short_by` is how much less than the two floors the exchange took, or 0.

@@ -149,22 +149,23 @@ void Election::withdraw_failed_vote(const Heartbeat& heartbeat) {
 void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
   const Store& store = context_->store;
   const auto stall = context_->stall();
-  context_->transport.reply(sender,
-                            Packed(Ack{.epoch = epoch,
-                                       .beat = beat,
-                                       .direct = sender.via == 0,
-                                       .incarnation = store.state().incarnation,
-                                       .promised = store.state().promised,
-                                       .held = store.head().position,
-                                       .saved = store.saved().position,
-                                       .heard = store.state().heard,
-                                       .stall = stall,
-                                       .wall = context_->stalled() ? context_->monitor->wall : 0ns,
-                                       .readers_disagree = stall && stall->watch.readers_disagree,
-                                       .unproven = !context_->proven,
-                                       .floor = stall ? store.head().floor : EraFloor{},
-                                       .had_frames = stall && stall->watch.had_frames,
-                                       .lag = stall ? stall->watch.lag : 0ns}));
+  context_->transport.reply(
+      sender, Packed(Ack{.epoch = epoch,
+                         .beat = beat,
+                         .direct = sender.via == 0,
+                         .incarnation = store.state().incarnation,
+                         .promised = store.state().promised,
+                         .held = store.head().position,
+                         .saved = store.saved().position,
+                         .heard = store.state().heard,
+                         .stall = stall,
+                         .wall = context_->stalled() ? context_->monitor->wall : 0ns,
+                         .readers_disagree = stall && stall->watch.readers_disagree,
+                         .unproven = !context_->proven,
+                         .floor = stall ? store.head().floor : EraFloor{},
+                         .had_frames = stall && stall->watch.had_frames,
+                         .lag = stall ? stall->watch.lag : 0ns,
+                         .once_read = stall ? stall->watch.once_read : std::nullopt}));
 }
 
 void Election::on(const Fetched& fetched, const Sender& /*sender*/) {

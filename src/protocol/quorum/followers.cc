@@ -70,6 +70,7 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
       follower.stall->watch.readers_disagree = ack.readers_disagree;
       follower.stall->watch.had_frames = ack.had_frames;
       follower.stall->watch.lag = ack.lag;
+      follower.stall->watch.once_read = ack.once_read;
       const auto beat = recent_beats_.find(ack.beat);
       follower.stall_asked =
           beat != recent_beats_.end() ? std::optional{beat->second} : std::nullopt;

@@ -1,6 +1,9 @@
 #include "protocol/quorum/recovery_epoch.h"
 
+#include <algorithm>
+
 #include "protocol/quorum/register.h"
+#include "protocol/recovery/wall_estimate.h"
 
 namespace sc::quorum {
 namespace {
@@ -19,15 +22,23 @@ constexpr uint64_t kSlack = 10 * kGap;
 // Two draws collide once in 7e10, and 2^16 of them still fit between 2^52 and 2^53.
 constexpr uint64_t kWideRange = uint64_t{1} << 36;
 
+// The latest, but as for an era, one clock can take it only so far past most others.
+std::optional<Epoch> date_by(std::vector<Duration> walls) {
+  std::erase_if(walls, [](Duration wall) { return wall < kEarliestWall || wall > kLatestWall; });
+  if (walls.empty()) return std::nullopt;
+  std::ranges::sort(walls);
+  return std::min(walls.back(), walls[(walls.size() - 1) / 2] + kFurthestWallLead) / 1us;
+}
+
 }  // namespace
 
-Epoch recovery_epoch(Epoch above, Duration wall, Random& random) {
+Epoch recovery_epoch(Epoch above, std::vector<Duration> walls, Random& random) {
   const Epoch least = advanced(above, kGap);
-  const bool plausible = wall >= kEarliestWall && wall <= kLatestWall;
-  const Epoch date = plausible ? static_cast<Epoch>(wall / 1us) : 0;
-  if (plausible && above < date + kSlack)
-    return advanced(std::max(least, date), random.below(kGap));
-  return advanced(least, random.below(kWideRange));
+  const std::optional<Epoch> date = date_by(std::move(walls));
+  if (date && above < *date + kSlack) return advanced(std::max(least, *date), random.below(kGap));
+  // The voter whose clock dated `above` may be away. A later start from old disks goes by the date
+  // again, so the leap must not take the epoch much further from that than it is already.
+  return advanced(least, random.below(date ? std::min(above - *date, kWideRange) : kWideRange));
 }
 
 }  // namespace sc::quorum

@@ -83,7 +83,9 @@ class Outlook {
             .date = std::max(stall.wall, stall.carried.value_or(stall.wall) - carried_excess(era)),
             .lead = std::max(stall.lead.value_or(floor.lead.value_or(0ns)), 0ns),
             .steered = std::max(floor.saved_horizon, newest_)};
-    if (stall.clocks.stored.by_two > own_.steered) newest_ = stall.clocks.stored.by_two;
+    const auto stored =
+        stall.clocks.proven_frame(std::max(own_.known(), stall.not_before.value_or(own_.date)));
+    if (stored > own_.steered) newest_ = *stored;
     if (own_.steered != ClusterTime{}) bound_ = beyond_reads(era, own_.steered);
     saved_ahead_ =
         std::clamp(floor.saved_horizon - floor.horizon, 0ns, SavedHorizon::kFarthestAhead);
@@ -107,7 +109,9 @@ class Outlook {
       return relying_on(word, settles_in);
     if (word == Word::hosts_gone_no_backups || word == Word::hosts_gone_undated) {
       const auto files = hosts_stored_later_frames(*stall_, own_);
-      return {0ns, own_.date, std::max(bound_, files ? *files->until : bound_)};
+      const bool credible = files && stall_->clocks.stored.by_one <=
+                                         stall_->clocks.files_credible_until(own_.known());
+      return {0ns, own_.date, std::max(bound_, credible ? *files->until : bound_)};
     }
     if (word == Word::hosts_gone_walls_right && can_trust_walls()) {
       Way way = relying_on(word, settles_in + gain_);
@@ -134,8 +138,8 @@ class Outlook {
     return without_hosts(0ns).objections_costing(kWorthEnding);
   }
 
-  // Only a committed frame proves an operator wrong. Clocks and a lone file may be wrong
-  // themselves.
+  // Only a committed frame proves an operator wrong. Clocks, a lone file and files
+  // that no clock comes near may be wrong themselves.
   bool name_is_refuted() const { return stall_->not_before && *stall_->not_before < newest_; }
 
  private:
@@ -188,7 +192,8 @@ class Outlook {
   Duration unsteered() const {
     const Watch& hosts = stall_->hosts;
     if (!stall_->frames_lost || stall_->drifted || stall_->basis != ClusterTime{} ||
-        !hosts.listened || hosts.had_frames || hosts.keeps_time || !hosts.readers.empty())
+        !hosts.listened || hosts.had_frames || hosts.keeps_time || !hosts.readers.empty() ||
+        hosts.once_read)
       return stall_->waited;
     return std::max(stall_->waited,
                     std::min(stall_->down_for, own_.date - stall_->wall_excess - newest_));

@@ -13,6 +13,7 @@ void OutageMonitor::listen_again() {
 
 void OutageMonitor::run_on(AwakeTime now, Duration elapsed) {
   now_ = now;
+  if (watcher_) watcher_->run_on(now);
   clocks.run_on(elapsed);
 }
 

@@ -34,16 +34,19 @@ std::optional<Objection> hosts_stored_later_frames(const Stall& stall, const Pro
   if (bound == ClusterTime{}) return std::nullopt;
   Objection objection{.why = "hosts have stored later frames than these disks hold",
                       .until = bound};
-  if (const Duration ahead = stored.by_one - proposal.date; stored.lone() && ahead > 0ns) {
+  const auto proven = stall.clocks.proven_frame(proposal.known());
+  if (const Duration ahead = stored.by_one - proposal.date;
+      (stored.lone() || !proven) && ahead > 0ns) {
     objection.why = fmt::format(
         "the data folder of {} holds a time {} s ahead of the servers' wall clocks",
         stored.from != Address{} ? "the host at " + stored.from.text() : "one host", ahead / 1s);
   }
   // The files of hosts that ran to the end are up to one renewal apart.
-  if (stored.by_two != ClusterTime{}) {
-    objection.agreed_bound =
-        bound_after(std::min(stored.by_one, stored.by_two + LastEra::kRenewal), proposal);
-  }
+  const ClusterTime by_both =
+      stored.by_two == ClusterTime{}
+          ? ClusterTime{}
+          : bound_after(std::min(stored.by_one, stored.by_two + LastEra::kRenewal), proposal);
+  if (proven) objection.agreed_bound = by_both;
   if (proposal.word == Word::none) return objection;
   // A word says that reads have ended, so the date need only pass the last that a host has stored.
   // An agent looks at its file once in a round.
@@ -54,7 +57,7 @@ std::optional<Objection> hosts_stored_later_frames(const Stall& stall, const Pro
       stored.by_two > proposal.steered &&
       proposal.date_was_past(stored.by_two - usual_lag(stall), stall.surely_waited());
   if (proposal.word == Word::hosts_gone && !borne_out)
-    objection.until = std::max(*objection.until, objection.agreed_bound);
+    objection.until = std::max(*objection.until, by_both);
   return objection;
 }
 
@@ -85,7 +88,8 @@ std::optional<Objection> hosts_remember_a_lead(const Stall& stall, const Proposa
       .why = fmt::format("hosts had an era that these disks missed, {} s ahead of the wall clocks",
                          lead / 1s),
       .until = date + heeded_lag(stall, proposal) + proposal.reads_end_in,
-      .agreed_date = date};
+      .agreed_date =
+          date <= stall.clocks.files_credible_until(proposal.known()) ? date : ClusterTime{}};
 }
 
 std::optional<Objection> servers_disagree_on_the_lead(const Stall& stall,

@@ -24,6 +24,8 @@ struct Proposal {
   // Until a right date has passed the last read. Negative afterwards.
   Duration reads_end_in{};
 
+  // The latest time that owes nothing to the hosts' files.
+  ClusterTime known() const { return std::max(date, steered); }
   // Whether the date had passed this frame so long ago. A horizon lies ahead of the time by its
   // holds and its width, and the date behind it by the excess.
   bool date_was_past(ClusterTime horizon, Duration ago) const {

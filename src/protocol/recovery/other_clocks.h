@@ -3,6 +3,8 @@
 // Wall clocks that are not the servers'. Restored disks leave the date as the only bound on earlier
 // stamps, so the servers' own clocks are tested against these before an era begins.
 
+#include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "common/base/bytes.h"
@@ -27,6 +29,18 @@ struct OtherClocks {
   // What kManyHosts have reached, of all that were heard. It may hold an era back, but dates none.
   ClusterTime reached_by_many;
   NewestStored stored;
+
+  // Files may be damaged, and two may be copies of one. So they count as proof of a time only up to
+  // here: not far past one of these clocks, or what is `known` in some other way.
+  ClusterTime files_credible_until(ClusterTime known) const {
+    return std::max({known, usual, reached_by_many}) + kFurthestWallLead;
+  }
+  // The newest frame that two credible files hold.
+  std::optional<ClusterTime> proven_frame(ClusterTime known) const {
+    const bool proven =
+        stored.by_two != ClusterTime{} && stored.by_two <= files_credible_until(known);
+    return proven ? std::optional{stored.by_two} : std::nullopt;
+  }
 
   bool operator==(const OtherClocks&) const = default;
 };

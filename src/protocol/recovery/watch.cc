@@ -27,6 +27,7 @@ void Watch::add(const Watch& other, const Age& age) {
   readers_disagree = readers_disagree || other.has_two_that_disagree();
   had_frames = had_frames || other.had_frames;
   if (!fed) fed = other.fed;
+  if (!once_read) once_read = other.once_read;
   era = std::max(era, other.era);
   basis = std::max(basis, other.basis);
   epoch = std::max(epoch, other.epoch);
@@ -127,6 +128,7 @@ void Watcher::hear_search(OscillatorId host, bool searching, AwakeTime now) {
 
 void Watcher::hear(const HostClaim& claim, AwakeTime now) {
   has_witness_ |= claim.live || (claim.clock != 0 && claim.searching == 0ns);
+  if (claim.era.id == 0 && claim.clock != 0) heard_.hear_without_span(claim.from, claim.clock);
   if (claim.era.id == 0 || claim.era.id > kLargestCounter ||
       !WallEstimate{claim.era, claim.span}.valid() ||
       !WallEstimate::dated(claim.basis.time_since_epoch())) {
@@ -135,8 +137,12 @@ void Watcher::hear(const HostClaim& claim, AwakeTime now) {
   // `searching` is two of this host's own polls, which may be longer than the cluster's.
   const Duration searching = std::min(claim.searching, kLongestSearchRound);
   if (claim.live) window_ = std::max(window_, searching);
-  if (claim.live && (claim.span.half_width() <= claim.era.refuse || claim.reads_in_a_scope))
+  if (claim.live && (claim.span.half_width() <= claim.era.refuse || claim.reads_in_a_scope)) {
     hear_reader(claim, now);
+    heard_.hear_reader(claim.from, claim.clock, now + claim.era.readable_for());
+  } else if (claim.live) {
+    heard_.hear_without_span(claim.from, claim.clock);
+  }
   if (claim.live && claim.ahead && claim.basis > live_basis_ &&
       claim.span.earliest < claim.basis + window_) {
     // In the first seconds a host may merely have had the last frames before the stall, which this
@@ -161,6 +167,7 @@ Watch Watcher::watch(AwakeTime now, const Instant& instant) const {
   const bool searched = searches_.empty() || now >= searches_.back().until;
   Watch watch{.listened = searched && now >= listens_until_, .era = era_, .basis = basis_};
   if (now < fed_until_) watch.fed = fed_;
+  watch.once_read = heard_.any();
   std::vector<const Reader*> current;
   for (const Reader& reader : readers_) {
     if (now - reader.heard >= window_) continue;

@@ -14,6 +14,7 @@
 #include "common/wire/later.h"
 #include "protocol/cluster/roster.h"
 #include "protocol/cluster/silence.h"
+#include "protocol/recovery/heard_readers.h"
 #include "protocol/recovery/other_clocks.h"
 #include "protocol/recovery/wall_estimate.h"
 #include "protocol/recovery/word.h"
@@ -86,9 +87,10 @@ struct Watch {
   uint64_t era = 0;
   ClusterTime basis;
   Epoch epoch = 0;
-  // Only an `Ack` carries these two.
-  bool readers_disagree = false;  // a server has heard just two, which can't both be right
-  bool had_frames = false;        // as in `OutageMonitor`
+  // Only an `Ack` carries these three.
+  std::optional<Address> once_read;  // a host that may have fallen silent since; see HeardReaders
+  bool readers_disagree = false;     // a server has heard just two, which can't both be right
+  bool had_frames = false;           // as in `OutageMonitor`
   // Packets take time, so each reader may be up to this much further on. It travels beside this.
   Duration lag{};
 
@@ -123,6 +125,7 @@ class Watcher {
   // Whether a host has come that would have shown any frames from elsewhere.
   bool has_witness() const { return has_witness_; }
   void on_peers_witness() { has_witness_ = true; }
+  void run_on(AwakeTime now) { heard_.forget_expired(now); }
   Watch watch(AwakeTime now, const Instant& instant) const;
 
  private:
@@ -148,6 +151,7 @@ class Watcher {
   AwakeTime listens_until_;
   std::vector<Reader> readers_;   // the latest, at different addresses
   std::vector<Search> searches_;  // of hosts that still look for frames elsewhere, the latest last
+  HeardReaders heard_;
   bool has_witness_ = false;
   Address fed_;
   AwakeTime fed_until_ = AwakeTime::min();

@@ -1,29 +1,19 @@
 """Right: `status` names the host whose file holds an era back, and its remedy works in every scope
 while the servers keep running (docs/runbook.md).
 Trigger: during a power cut, the times in one host's data folder are corrupted to ten years ahead.
-In the control that file is sound."""
+The file has the older form, with no checksum. In the control that file is sound."""
 
 import ctypes
 import signal
-import struct
 import sys
 import time
 
+from corrupt import put_ahead, without_checksum
 from world import LIB, World, disorder, until, verdict
 
 SITES = {f"{site}{n}": site for site in "ab" for n in (1, 2, 3)}
-SOUND, YEAR = ["h1", "h2"], 365 * 86_400 * 10**9
+SOUND = ["h1", "h2"]
 IN_SITE = [name + "/site" for name in SOUND]
-
-
-def put_ahead(content: bytes) -> bytes:
-    data = bytearray(content)
-    for at in range(len(data) - 7):
-        [value] = struct.unpack_from("<q", data, at)
-        if abs(value - time.time_ns()) < 3600 * 10**9:
-            struct.pack_into("<q", data, at, value + 10 * YEAR)
-    return bytes(data)
-
 
 with World() as w:
 
@@ -56,7 +46,7 @@ with World() as w:
     until(lambda: all(map(w.now, SOUND + IN_SITE)), 30, "no time")
     power_off([*SITES, *SOUND, "wild"])
     if corrupt := "control" not in sys.argv:
-        file.write_bytes(put_ahead(file.read_bytes()))
+        file.write_bytes(put_ahead(without_checksum(file.read_bytes())))
     w.start(*SITES)
     start_hosts([*SOUND, "wild"])
     until(lambda: w.status().get("steerer"), 30, "no steerer")
