@@ -10,12 +10,12 @@ from emulated import play
 
 BACK = "-1000000"
 # What the daemon sees, what it misses, and whether it must drop its time.
-FORMS = [("w0", BACK, False), (f"{BACK} w15", f"0 {BACK}", False)]
+FORMS = [("w0", BACK, False), (f"{BACK} w450", f"0 {BACK}", False)]
 if "control" not in sys.argv:
     FORMS += [
         ("w0", "50000000 -50000000", True),
         (f"{BACK} w1", "50000000 -80000000", True),  # before the daemon has replaced its alarm
-        (f"{BACK} w15 0", "50000000 -50000000", True),
+        (f"{BACK} w450 0", "50000000 -50000000", True),
     ]
 
 # The servers answer nobody while they are stopped, so an agent that drops its time stays without.

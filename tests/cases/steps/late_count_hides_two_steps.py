@@ -13,7 +13,7 @@ LATE = "" if "control" in sys.argv else "w100 0"
 SCRIPT = f"""
 cluster
 for other in $servers; do [ $other = $s1 ] || kill -STOP $other; done
-guest step -1000000 {LATE}; sleep 0.05
+guest step -1000000 {LATE}; sleep 0.35
 say after "$(guest read) $(grep -c 'may hide a freeze' s1.log)"
 """
 dropped = [(bool(error), bool(drops))

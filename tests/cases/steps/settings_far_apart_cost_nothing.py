@@ -12,7 +12,7 @@ FORMS = [
     "-1000000 w450 0",
     "-1000000 w450 0 0 0",
     "0 -1000000 w450 0 w15 -1000000 w450 0",
-    "-1000000 w15 t37 w450 t37 0",  # TAI's offset changes, and is then set to what it is
+    "-1000000 w15 t37 w900 t37 0",  # TAI's offset changes, and is then set to what it is
     "t36 0 -1000000",
 ]
 
