@@ -33,8 +33,9 @@ TEST(FeatureLevel, AServerThatWasRolledBackTooLateTakesNoPartAndKeepsItsDisk) {
 }
 
 // Server 2 says that it offers only level 4. The steerer is asked to rise for `length`.
-uint32_t level_beside_an_older_server(Story& world, Duration length) {
-  world.passes = [&](const Packet& packet) {
+uint32_t level_beside_an_older_server(Story& world, Duration length, bool can_stand = true) {
+  world.passes = [&world, can_stand](const Packet& packet) {
+    if (packet.from == 2 && packet.as<quorum::VoteRequest>()) return can_stand;
     auto ack = packet.as<quorum::Ack>();
     if (packet.from != 2 || !ack) return true;
     ack->feature_level = kOwnScopesLevel;
@@ -48,7 +49,7 @@ uint32_t level_beside_an_older_server(Story& world, Duration length) {
     Packet older = packet;
     older.bytes = seal(Channel::server, world.keys.cluster, world.keys.server.front(), body,
                        std::bit_cast<uint64_t>(mark));
-    world.after(100us, [&world, older] { world.deliver(older); });
+    world.after(world.delay(2, packet.to), [&world, older] { world.deliver(older); });
     return false;
   };
   world.run(500ms);
@@ -63,6 +64,23 @@ TEST(FeatureLevel, StaysWhileAnOlderServerCanSteer) {
   Story world({.members = 3});
   EXPECT_EQ(level_beside_an_older_server(world, 10s), kFoundingLevel);
   EXPECT_EQ(world.leader(), 2);
+}
+
+TEST(FeatureLevel, StaysWhileAFarOlderServerCanSteer) {
+  Story world({.members = 5});
+  ASSERT_NE(world.leader(), 2);
+  world.delay = [](Index from, Index to) { return from == 2 || to == 2 ? 140'000us : 100us; };
+  EXPECT_EQ(level_beside_an_older_server(world, 20s), kFoundingLevel);
+  EXPECT_EQ(world.leader(), 2);
+  EXPECT_EQ(world.takeovers(), 1);
+}
+
+TEST(FeatureLevel, RisesIfTheOlderServerAnswersButWinsNoElection) {
+  Story world({.members = 5});
+  ASSERT_NE(world.leader(), 2);
+  EXPECT_EQ(level_beside_an_older_server(world, 5s, /*can_stand=*/false), kFoundingLevel);
+  EXPECT_EQ(level_beside_an_older_server(world, 7s, /*can_stand=*/false), kBasePinsLevel);
+  EXPECT_LE(world.takeovers(), 4);
 }
 
 TEST(FeatureLevel, StaysThoughTheSteererHasOftenBeenPaused) {

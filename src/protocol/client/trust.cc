@@ -214,7 +214,10 @@ Verdict Trust::admit_scopes(HostReply& reply, Verdict verdict, const PerScope<Sc
     if (!reply.gives(scope) || reply.times[scope].id != scopes[scope]) continue;
     const Era told = reply.era_of(scope);
     const bool outdated = memory_.leases && reply.times[scope].own_era && !reply.times[scope].lease;
-    if (outdated || (told.id < era(scope).id && era_given_[scope])) {
+    // No later era has begun while this one can be read, so a higher number is from level 4.
+    const bool rejoins =
+        memory_.leases && verdict == Verdict::used && reply.readable() && told == reply.era;
+    if (outdated || (told.id < era(scope).id && era_given_[scope] && !rejoins)) {
       reply.times[scope] = {};
       continue;
     }

@@ -21,6 +21,7 @@ class AdminHandler {
   void on_request(const ForwardedRequest& request, const std::optional<Sender>& forwarder);
   // The one that administrators get. Null until known.
   const Roster* shown_roster() const;
+  const ChangeRequests& changes() const { return changes_; }
   RecoveryRequests& recoveries() { return recoveries_; }
   const RecoveryRequests& recoveries() const { return recoveries_; }
 

@@ -41,6 +41,7 @@ class Teller {
       if (!leased && !(time.estimate && (offered || (service.own_scopes && by_itself)))) continue;
       give(scope, time, leased, anchor, received, now.ticks, reply);
       if (takes_leases) reply.times[scope].unbroken_since = time.unbroken_since;
+      if (!takes_leases && time.former_era) reply.times[scope].own_era = time.former_era;
       if (leased) shared = era;
     }
   }
