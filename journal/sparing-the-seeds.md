@@ -50,6 +50,6 @@ The reviewer also read the code for these, and found no fault. It ran none of th
 
 A report is as old as the member's last answer, which is at most about two takeover times unless the server has stalled. A member that joins the true cluster in that time is not asked.
 But it was itself a stray when it answered, so a host of 0.6.0 that had started then would have been misled too.
-To close even that, a host would have to wait for a heartbeat and its answers at every start. We didn't build it.
+To close even that, a host would have to wait for a heartbeat and its answers at every start. That was [built later](dating-the-report-on-seeds.md).
 
 A host still asks up to three seeds for its first directory, since it can't tell which are near.

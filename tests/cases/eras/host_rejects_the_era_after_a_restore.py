@@ -1,6 +1,6 @@
 """Right: once a running host has for 3 s reached two working servers, its reads succeed (C7, C37).
-Trigger: after a power cut one server's wall clock is a day ahead, and it wins the election. The
-clock is mended, and the new era begins on the right date, but takes its number from that
+Trigger: after a power cut two of three servers' wall clocks are a day ahead at the election. The
+clocks are mended, and the new era begins on the right date, but takes its number from that
 election. Later the servers are restored from a backup from before that era, while one host is
 cut off and too wide to read. That host then rejects the new era for its lower number. refuse_ms
 is 5, to shorten the waits. The control has no wrong clock."""
@@ -34,16 +34,14 @@ with Net([3], hosts=3, burst=5, drift=0, remote=False, refuse_ms=5) as w:
     w.finish()
     backup = {n: w.state(n).read_bytes() for n in w.core}
     first = w.status()["epoch"]
-    for fast in 2 * w.core:
-        power_cut(*w.core, *w.hosts)
+    power_cut(*w.core, *w.hosts)
+    for fast in w.core[:2]:
         w.jump(fast, wall=DAY)
-        w.start(*w.core)
-        until(lambda: w.status().get("steerer"), 20, "no steerer")
+    w.start(*w.core)
+    until(lambda: w.status().get("steerer"), 20, "no steerer")
+    for fast in w.core[:2]:
         w.jump(fast, wall=-DAY)
-        if w.last["epoch"] - first > DAY // 2000:
-            break
-    else:
-        until(lambda: False, 0, "the fast server won no election")
+    until(lambda: w.last["epoch"] - first > DAY // 2000, 0.1, "the fast clocks dated no epoch")
     sleep(1)
     second = power_returns()
     w.cut(["ha3"])
