@@ -1,6 +1,6 @@
 #pragma once
 
-// How a scope's voters follow the roster: rules 6 and 10 of spec/scopes.md. Each function gives the
+// How a scope's voters follow the roster: rules 6 and 11 of spec/scopes.md. Each function gives the
 // lists that it changes the generation `next`, and leaves `ScopeTable::written` to its caller.
 
 #include <vector>
