@@ -49,6 +49,7 @@ std::optional<std::string_view> bar_to_parallel(const Scenario& scenario) {
   if (!wants_parallel(scenario)) return std::nullopt;
   if (scenario.expect.leeway) return "the leeway";
   if (scenario.load.remote_reads_per_s > 0) return "remote reads";
+  if (scenario.expect.listed_doubts) return "the lists of doubtful windows";
   if (!scenario.utc.references.empty()) return "references for UTC";
   for (const Fault& fault : scenario.faults) {
     if (fault.action == Action::cap) return "a cap on packets";

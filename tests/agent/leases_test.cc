@@ -144,6 +144,21 @@ TEST_F(Leases, ARestartKeepsBothSpans) {
   EXPECT_LT(widest(12s, kExcess), kExcess + 5ms);
 }
 
+TEST_F(Leases, AScopesLastStepIsUnknownUntilAServerTellsOfIt) {
+  start_in_a_cut();
+  set_home_up(false);
+  Published left = hosts[0].agent.published();
+  left.times[Scope::site].unbroken_since.reset();  // as an agent of 0.6.0 leaves it
+  restart(hosts[0]);
+  hosts[0].agent.resume(left, std::nullopt);
+  run(1s);
+  EXPECT_TRUE(held(hosts[0]).estimate);
+  EXPECT_EQ(held(hosts[0]).unbroken_since, std::nullopt);
+  set_home_up(true);
+  run(3s);
+  EXPECT_EQ(held(hosts[0]).unbroken_since, ClusterTime{});
+}
+
 TEST_F(Leases, AStepOfTheWallClockRaisesBothSpans) {
   start_in_a_cut();
   set_home_up(false);
@@ -204,7 +219,7 @@ TEST_F(Leases, AChallengedHostKeepsItsVoteThroughAResume) {
   resume(0ns);
   set_home_up(true);
   EXPECT_EQ(run(3s).wrong, 0);
-  ASSERT_NE(held(hosts[0]).unbroken_since, ClusterTime{});
+  ASSERT_GT(held(hosts[0]).unbroken_since, ClusterTime{});
   EXPECT_GT(span(hosts[0], Scope::site).value().half_width(), kExcess);
   const HandedTime vote = challenger.handbacks.back().times[Scope::site];
   EXPECT_EQ(vote.id, id_of("a"));

@@ -177,7 +177,7 @@ TEST_F(Daemon, APageThatIsCutShortIsMendedInPlace) {
   create_hard_link(Path(config.page), link);
   for (const uintmax_t size : {0, 100, 4096, 5000}) {
     resize_file(link, size);
-    ASSERT_TRUE(eventually([&] { return file_size(link) == 16384 && reads_right(); }))
+    ASSERT_TRUE(eventually([&] { return file_size(link) == 20480 && reads_right(); }))
         << size << agent->err();
     EXPECT_TRUE(syncs_again());
   }
@@ -191,7 +191,7 @@ TEST_F(Daemon, OutlivesAFullFolderAndFilesThatAreEmptiedInIt) {
   const Words own_tmpfs{
       "unshare", "--map-root-user",
       "--mount", "sh",
-      "-ec",     R"(mount -t tmpfs -o size=24k none "$0"; fallocate -l 8k "$0/filler"; exec "$@")",
+      "-ec",     R"(mount -t tmpfs -o size=28k none "$0"; fallocate -l 8k "$0/filler"; exec "$@")",
       run};
   Words probe = own_tmpfs;
   probe.emplace_back("true");
@@ -210,7 +210,7 @@ TEST_F(Daemon, OutlivesAFullFolderAndFilesThatAreEmptiedInIt) {
   agent->child().signal(SIGSTOP);
   std::this_thread::sleep_for(50ms);
   resize_file(seen / "page", 0);
-  std::ofstream(seen / "filler") << std::string(24 << 10, 'x');
+  std::ofstream(seen / "filler") << std::string(28 << 10, 'x');
   agent->child().signal(SIGCONT);
   ASSERT_TRUE(
       eventually([&] { return agent->err().find("the page is gone") != std::string::npos; }));

@@ -99,44 +99,19 @@ TEST(ReachFile, TakesADisproofOnlyToAnotherBootInTheSameSite) {
 
 TEST(Reach, EveryReadFromBeforeARebootIsAsWideAsTheNextListSays) {
   const Estimate last{kSynced, {kNoon, kNoon}};
-  const Reboot reboot = sound().reboot_into(last.span).value();
+  const Reboot reboot = reboot_before(last.span, kEra);
   const DelayedSlot slot = DelayedSlot::of({{}, kEra, last}, {}, std::nullopt);
   for (Duration jump = 1ms; jump < 20min; jump *= 2) {
     const Span read = slot.at(kSynced + jump);
     EXPECT_GE(read.half_width() * 1'000'000, (read.earliest - reboot.to()) * reboot.drift_ppm);
   }
-  EXPECT_FALSE(sound().reboot_into(span_after(20min)));
 }
 
 TEST(DoubtBook, ALaterWindowEndsNoSoonerThanOneThatTheLastAgentLeft) {
-  const DoubtBook book({}, {1, kNoon, kNoon + 1min}, kNoon);
+  const DoubtBook book({}, {1, kNoon, kNoon + 1min}, {.tested = kNoon});
   const DoubtfulWindow latest = book.latest({kNoon + 2s, kNoon + 3s, -1s}, 1, kEra);
   EXPECT_EQ(latest.count, 2);
   EXPECT_EQ(latest.to, kNoon + 1min);
-}
-
-TEST(DoubtBook, AResumeDoubtsTheLeasedReadsSinceTheLastTest) {
-  const auto windows = [](const std::optional<HeldLease>& lease, Duration later) {
-    DoubtBook book({.complete_since = kNoon - 1h}, {}, kNoon);
-    book.note_reads({{}, kEra, Estimate{kSynced, span_after(0s)}}, kSynced + 5s, lease);
-    book.allow_for_resume({{}, kEra, Estimate{kSynced + later, span_after(later)}});
-    book.note({}, span_after(later), kNoon + later);
-    return book.windows_after(kNoon - 1h);
-  };
-  EXPECT_TRUE(covers(windows(HeldLease{kNoon + kLease}, 20s), 0s, 5s));
-  EXPECT_FALSE(windows(HeldLease{kNoon + kLease}, 5s));
-  EXPECT_FALSE(windows(std::nullopt, 20s));
-}
-
-TEST(DoubtBook, ANewEraDoubtsTheReadsSinceTheLastTest) {
-  DoubtBook book({.complete_since = kNoon - 1h}, {}, kNoon);
-  book.note_reads({{}, kEra, sound().estimate}, kSynced + 30s);
-  book.enter(kEra);
-  EXPECT_TRUE(book.list().windows.empty());
-  book.enter({.id = 2});
-  book.note({}, span_after(20s), kNoon + 20s);
-  EXPECT_TRUE(covers(book.windows_after(kNoon), 0s, 30s));
-  EXPECT_EQ(book.list().complete_since, kNoon - 1h);
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ Bytes drawn_page(FuzzedDataProvider& input) {
   if (input.remaining_bytes() > 0) page.second.utc.store(drawn_record<UtcRecord>(input));
   if (input.remaining_bytes() > 0) page.second.doubts.store(drawn_record<DoubtsRecord>(input));
   if (input.remaining_bytes() > 0) page.fourth.margins.store(drawn_record<MarginsRecord>(input));
+  if (input.remaining_bytes() > 0) page.fifth.lists.store(drawn_record<ListNotesRecord>(input));
   auto further = drawn_record<CourseRecord>(input);
   further.slot_checksum = slot.checksum;
   further.checksum = checksum_of(further);

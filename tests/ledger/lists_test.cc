@@ -77,7 +77,25 @@ TEST_F(Margins, TheyLeaveTheSerialOrderOfCommitStamps) {
 
 TEST_F(Margins, ANegativeOneAndALaterVersionAreRefused) {
   EXPECT_THAT(outcome_at(50, 60, "h,clear,1,99,-1,2\n"), HasSubstr("negative"));
-  EXPECT_THAT(outcome_at(50, 60, "h,clear,1,99,1,3\n"), HasSubstr("version 3"));
+  EXPECT_THAT(outcome_at(50, 60, "h,clear,1,99,1,4\n"), HasSubstr("version 4"));
+}
+
+TEST_F(Lists, AFieldThatTheHostPrintedMustNotBeMissing) {
+  columns +=
+      ",version,margin_ns,unbroken_since_ns,scope,reboot_from_ns,reboot_to_ns,"
+      "reboot_drift_ppm";
+  sures_row += ",,,,,,,";
+  const auto outcome_with = [&](std::string_view fields) {
+    return outcome_at(900'000'000, 900'000'001, fmt::format("h,clear,1,999999999,{}\n", fields));
+  };
+  EXPECT_EQ(outcome_with("3,5,0,cluster,1,2,350"), "1/0/0");
+  EXPECT_THAT(outcome_with("3,,0,cluster,1,2,350"), HasSubstr("list:3: this record has no margin"));
+  EXPECT_THAT(outcome_with("3,5,0,,1,2,350"), HasSubstr("has no scope"));
+  EXPECT_THAT(outcome_with("3,5,0,cluster,,,"), HasSubstr("has no reboot_from_ns"));
+  EXPECT_THAT(outcome_with("3,5,0,cluster,1,2,0"), HasSubstr("must be positive"));
+  EXPECT_THAT(outcome_with("2,NULL,,,,,"), HasSubstr("has no margin_ns"));
+  EXPECT_THAT(outcome_with(",,0,,,,"), HasSubstr("has no margin_ns"));
+  EXPECT_EQ(outcome_with("1,,,,,,"), "1/0/0");
 }
 
 TEST_F(Lists, WhatIsMissingOnlyTakesProofsAway) {
@@ -100,17 +118,63 @@ TEST_F(Lists, ListsJoinAndAWindowOutweighsAClearTime) {
   EXPECT_EQ(findings.doubtful, 1);
 }
 
-TEST_F(Lists, ASpanThatIsWideEnoughToHaveJumpedOverARebootIsUnlisted) {
-  columns += ",reboot_from_ns,reboot_to_ns,reboot_drift_ppm";
-  const auto outcome_with = [&](std::string_view span) {
-    set_list("sure,clear,-9,9,,,\nh,clear,100,199,,,\nh,clear,1000,9000000,1000,2000,350\n");
-    return outcome_of(fmt::format("host,earliest_ns,latest_ns\nsure,0,0\nh,{}\n", span));
+class Reboots : public Lists {
+ protected:
+  static constexpr int64_t kBooted = 10'000'000'000;
+
+  // How early `h` may have read this. Its list begins at a reboot.
+  int64_t earliest_of(int64_t earliest, int64_t latest) {
+    options.doubtful_paths = {folder + "/list"};
+    std::ofstream(options.doubtful_paths[0])
+        << columns << ",scope,reboot_from_ns,reboot_to_ns,reboot_drift_ppm\n"
+        << "sure,clear,-9,9,,,,\nh,clear,100,199,cluster,,,\n"
+        << fmt::format("h,clear,{0},{1},cluster,{0},{2},350\n", kBooted, 9 * kBooted,
+                       kBooted + 420'000'000);
+    outcome_of(
+        fmt::format("id,host,earliest_ns,latest_ns\na,sure,0,0\nb,h,{},{}\n", earliest, latest));
+    return check_pair(options, "a", "b").value().second.earliest;
+  }
+};
+
+TEST_F(Reboots, ASpanThatIsWideEnoughToHaveJumpedOverOneReachesBackToItsLastSync) {
+  constexpr int64_t kLater = kBooted + 2'420'000'000;
+  EXPECT_EQ(earliest_of(kLater, kLater + 1'399'999), kLater);
+  EXPECT_EQ(earliest_of(kLater, kLater + 1'400'000), kBooted);
+  EXPECT_EQ(earliest_of(kLater, kLater + 7'000'000), kLater - 10'420'000'000);
+  EXPECT_EQ(earliest_of(kBooted, kBooted), kBooted - 420'000'000);
+  EXPECT_EQ(findings.unlisted, 0);
+  EXPECT_EQ(earliest_of(110, 190), 110) << "the list that was saved before still holds";
+}
+
+TEST_F(Reboots, TheFirstCommitStampsAfterOneAreListed) {
+  EXPECT_EQ(earliest_of(kBooted - 9, kBooted - 1), INT64_MIN);
+  options.names[kStamp] = "stamp";
+  options.paths.clear();
+  EXPECT_EQ(outcome_of(fmt::format("host,stamp\nh,{}\nh,{}\n", kBooted + 1, kBooted + 2)), "1/0/0");
+  EXPECT_EQ(findings.unlisted, 0);
+}
+
+TEST_F(Lists, ASpanThatTheyLeaveOutIsCountedAndNamedAsTheCause) {
+  columns += ",scope";
+  set_list("g,clear,0,99,site\nh,clear,0,99,cluster\n");
+  outcome_of(
+      "host,timescale,earliest_ns,latest_ns,site_earliest_ns,site_latest_ns,site_timescale\n"
+      "g,c/1/cluster,1,2,1,2,c/1/site:a\nh,c/1/cluster,5,6,,,\n");
+  EXPECT_EQ(findings.partly_listed, 1);
+  EXPECT_THAT(to_text(findings), AllOf(HasSubstr("lists leave them no spans in one timescale"),
+                                       HasSubstr("Partly listed: 1")));
+}
+
+TEST_F(Lists, SpansThatNameNoTimescaleMayCrossAResumeOfTheirListsScope) {
+  columns += ",scope,margin_ns,unbroken_since_ns";
+  add_file("id,host,earliest_ns,latest_ns\na,h,10,10\nb,h,900000010,900000010\n");
+  const auto gap_with = [&](std::string_view rows) {
+    set_list(rows);
+    return check_pair(options, "a", "b").value().distance_ns;
   };
-  EXPECT_EQ(outcome_with("1002000,1002699"), "1/0/0");
-  EXPECT_EQ(outcome_with("1002000,1002700"), "0/1/0");
-  EXPECT_EQ(findings.unlisted, 1);
-  EXPECT_EQ(outcome_with("1500,1501"), "0/1/0");
-  EXPECT_EQ(outcome_with("110,190"), "1/0/0") << "the list that was saved before still holds";
+  EXPECT_EQ(gap_with("h,clear,0,999999999,site,0,500\n"), 100'000'000);
+  EXPECT_EQ(gap_with("h,clear,0,999999999,site,0,5\n"), 900'000'000);
+  EXPECT_EQ(gap_with("h,clear,0,999999999,cluster,0,\n"), 900'000'000);
 }
 
 TEST_F(Lists, AListThatNamesItsScopeServesOnlyThatOne) {

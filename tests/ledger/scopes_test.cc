@@ -77,8 +77,9 @@ TEST_F(Scopes, ALongGapInANarrowerScopeIsADurationOnlyIfNoResumeLiesInIt) {
   const auto list = [&](std::string_view unbroken_since) {
     options.doubtful_paths = {folder + "/list"};
     std::ofstream(options.doubtful_paths[0])
-        << "host,kind,from_ns,to_ns,scope,unbroken_since_ns\nh1,clear,1,2000000000,site,1\n"
-        << "h2,clear,1,10000000000,site," << unbroken_since << "\n";
+        << "host,kind,from_ns,to_ns,scope,margin_ns,unbroken_since_ns\nh1,clear,1,2000000000,site,"
+           "0,1\n"
+        << "h2,clear,1,10000000000,site,0," << unbroken_since << "\n";
   };
   list("1000000000");
   EXPECT_EQ(gap_ms("a", "c"), 5000);

@@ -199,7 +199,7 @@ bool PageView::reaches(size_t offset) const {
 }
 
 std::optional<PerScope<MarginList>> PageView::margins(uint64_t cluster) const {
-  if (!reaches(sizeof(PageLayout))) return std::nullopt;
+  if (!reaches(offsetof(PageLayout, fifth))) return std::nullopt;
   const MarginsRecord record = file_->at<const PageLayout>()->fourth.margins.load().value;
   PerScope<MarginList> lists;
   if (record.checksum != checksum_of(record) || record.cluster != cluster) return lists;
@@ -207,7 +207,16 @@ std::optional<PerScope<MarginList>> PageView::margins(uint64_t cluster) const {
   return lists;
 }
 
+Bytes PageView::list_notes() const {
+  if (!reaches(sizeof(PageLayout))) return {};
+  const ListNotesRecord record = file_->at<const PageLayout>()->fifth.lists.load().value;
+  if (record.checksum != checksum_of(record) || record.size > record.bytes.size()) return {};
+  return {record.bytes.begin(), record.bytes.begin() + record.size};
+}
+
 tl::expected<PageContents, PageFault> PageView::contents() const {
+  // First, so that the lists are no older than what these call tested.
+  Bytes lists = list_notes();
   const Loaded cluster = load(Scope::cluster);
   const SlotRecord& first = cluster.record;
   if (detached() || (cluster.generation != 0 && !cluster.intact))
@@ -223,6 +232,7 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
                         .memory = written->memory,
                         .wall_steps = cluster.wall_steps};
   contents.watched = cluster.steps_watched;
+  contents.list_notes = std::move(lists);
   contents.slots.cluster() = cluster.delayed();
   contents.slots.cluster().slot = contents.slot;
   // After the slot: a window is in the list before another takes its place there.
@@ -251,8 +261,9 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   if (history.checksum == checksum_of(history) && history.cluster == named->cluster)
     contents.history = history.memory;
   const ScopeMemoryRecord more = third->memory.load().value;
-  if (more.checksum != checksum_of(more) || more.memory == ScopeMemory{}) return contents;
-  contents.scope_memory = more.memory;
+  if (more.checksum == checksum_of(more) && more.memory != ScopeMemory{})
+    contents.scope_memory = more.memory;
+  if (!contents.own_lists()) return contents;
   contents.doubts[Scope::region] =
       list_in(third->doubts[0].load().value, named->key(Scope::region));
   contents.doubts[Scope::site] = list_in(third->doubts[1].load().value, named->key(Scope::site));

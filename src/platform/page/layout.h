@@ -104,6 +104,12 @@ struct MarginsRecord {
   uint64_t checksum = 0;
 };
 
+struct ListNotesRecord {
+  uint64_t size = 0;
+  std::array<uint8_t, kLargestListNotes> bytes{};
+  uint64_t checksum = 0;
+};
+
 struct NotesRecord {
   uint64_t size = 0;
   std::array<uint8_t, 1680> bytes{};  // an encoded `Notes`
@@ -133,7 +139,7 @@ struct Notes {
 struct PageHeader {
   uint64_t magic = kPageMagic;
   uint32_t oldest_version = kOldestPageVersion;
-  uint32_t size = 16384;
+  uint32_t size = 20480;
   uint64_t version = kPageVersion;
 
   // A page of format 1 is smaller, and has no scopes.
@@ -186,6 +192,13 @@ struct ThirdPart {
 struct FourthPart {
   Twin<MarginsRecord> margins;
   std::array<uint8_t, 4096 - sizeof(Twin<MarginsRecord>) - 8> spare;
+  uint64_t unused;  // format 7 had its `end` here
+};
+
+// From format 8 on. The library needs none of it.
+struct FifthPart {
+  Twin<ListNotesRecord> lists;
+  std::array<uint8_t, 4096 - sizeof(Twin<ListNotesRecord>) - 8> spare;
   uint64_t end;  // kPageMagic, by which the writer knows that the file is still whole
 };
 
@@ -194,6 +207,7 @@ struct PageLayout {
   SecondPart second;
   ThirdPart third;
   FourthPart fourth;
+  FifthPart fifth;
 };
 
 static_assert(sizeof(SlotRecord) == 192 && sizeof(FirstPart) == 4096 &&
@@ -334,6 +348,7 @@ class PageView {
   bool reaches(size_t offset) const;
   const Companion<TermsRecord>* terms(Scope scope) const;  // null if the page has no such place
   std::optional<PerScope<MarginList>> margins(uint64_t cluster) const;
+  Bytes list_notes() const;
 
   std::shared_ptr<const Mapping> file_;
 };

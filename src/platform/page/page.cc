@@ -152,7 +152,7 @@ std::string page_path(const std::string& path) {
 DoubtList PageContents::all_doubts(Scope scope) const {
   DoubtList all = doubts[scope];
   const DoubtfulWindow latest =
-      own_scopes() ? slots[scope].slot.doubtful : in_scope(slot.doubtful, scope);
+      own_lists() ? slots[scope].slot.doubtful : in_scope(slot.doubtful, scope);
   if (latest.count > 0) all.add({latest.from, latest.to});
   return all;
 }
@@ -174,7 +174,7 @@ Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) 
   if (!file) return fail("can't map the page {}: {}", path, error_text(file.error()));
 
   PageWriter writer(*file, std::move(claimed.side_lock));
-  (*file)->at<PageLayout>()->fourth.end = kPageMagic;
+  (*file)->at<PageLayout>()->fifth.end = kPageMagic;
   auto found = PageView::of(*file).and_then(&PageView::contents);
   if (found && found->slot.baseline.oscillator != 0) writer.found_ = std::move(*found);
   return writer;
@@ -187,7 +187,7 @@ bool PageWriter::is_at(const std::string& path) const {
 bool PageWriter::drop_if_damaged() {
   // A cut within a memory page zeroes the rest of it, and causes no fault.
   const PageLayout& page = *file_->at<PageLayout>();
-  const bool whole = page.first.header.magic == kPageMagic && page.fourth.end == kPageMagic;
+  const bool whole = page.first.header.magic == kPageMagic && page.fifth.end == kPageMagic;
   if (dropped_ || (whole && !file_->detached())) return false;
   file_->detach();
   side_lock_ = {};
@@ -274,6 +274,14 @@ void PageWriter::publish_margins(uint64_t cluster, const PerScope<MarginList>& m
   }
   record.checksum = checksum_of(record);
   file_->at<PageLayout>()->fourth.margins.store(record);
+}
+
+void PageWriter::write_list_notes(ByteView notes) {
+  check(notes.size() <= kLargestListNotes, "the notes on the lists fit the page");
+  ListNotesRecord record{notes.size()};
+  std::ranges::copy(notes, record.bytes.begin());
+  record.checksum = checksum_of(record);
+  file_->at<PageLayout>()->fifth.lists.store(record);
 }
 
 void PageWriter::write_scope_memory(const ScopeMemory& memory) {

@@ -24,6 +24,8 @@ inline constexpr const char* kDefaultPage = "/run/spanclock/page";
 inline constexpr Duration kReadersFollowIn = 1s;
 // The agent's notes: its diagnostics, in its own encoding.
 inline constexpr size_t kLargestNotes = 1312;
+// Likewise, what its lists of doubtful windows have yet to cover.
+inline constexpr size_t kLargestListNotes = 1280;
 // What the agent leaves for its successor alone. Zeros until one has written it.
 using PageMemory = std::array<uint8_t, 64>;
 // More of that, where scopes have their own steerers. Zeros elsewhere.
@@ -68,8 +70,11 @@ struct PageContents {
   std::optional<HistoryMemory> history;         // absent if no agent since format 8 has left one
   std::optional<LocalTime> watched;             // see PageWriter::publish_watch
   std::optional<PerScope<MarginList>> margins;  // absent if the agent is from before format 7
+  Bytes list_notes;                             // empty if the agent is from before format 8
 
   bool own_scopes() const { return scope_memory.has_value(); }
+  // Otherwise the cluster's list serves all scopes.
+  bool own_lists() const { return own_scopes() || !list_notes.empty(); }
   DoubtList all_doubts(Scope scope = Scope::cluster) const;
 };
 
@@ -110,9 +115,11 @@ class PageWriter {
                const PerScope<SlotTerms>& terms = {});
   // Before the first slots, and before those whose doubtful window replaces another.
   void publish_doubts(uint64_t cluster, const DoubtList& doubts);
-  // Likewise for a region or a site. Tools use these once there is a ScopeMemory.
+  // Likewise for a region or a site. See PageContents::own_lists.
   void publish_doubts(const PageScopes& scopes, Scope scope, const DoubtList& doubts);
   void publish_margins(uint64_t cluster, const PerScope<MarginList>& margins);
+  // After the lists and the margins, and before the slots. At most kLargestListNotes bytes.
+  void write_list_notes(ByteView notes);
   void write_scope_memory(const ScopeMemory& memory);
   void write_history(uint64_t cluster, const HistoryMemory& memory);
   // It names its timescale and never goes wrong with age, so it needn't keep step with the slots.

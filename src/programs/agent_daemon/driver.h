@@ -12,8 +12,7 @@
 #include "platform/os/udp.h"
 #include "platform/page/page.h"
 #include "programs/agent_daemon/card_keeper.h"
-#include "programs/agent_daemon/doubt_book.h"
-#include "programs/agent_daemon/margin_book.h"
+#include "programs/agent_daemon/lists.h"
 #include "programs/agent_daemon/port_watch.h"
 #include "programs/agent_daemon/reach_file.h"
 #include "protocol/agent/agent.h"
@@ -49,7 +48,6 @@ class AgentDriver {
 
  private:
   struct Doubts {
-    DoubtBook book;
     std::optional<DoubtList> published;
     ClusterTime closed;  // where the agent ends its latest doubt
     ClusterTime lasted;  // and where it ended for readers
@@ -64,13 +62,14 @@ class AgentDriver {
   void note_absence(Duration length, LocalTime now);
   Instant read_clock();
   bool receive_batch(Outbox& out);
-  std::span<const Scope> steered() const { return steered_scopes(published_.memory.own_scopes); }
-  DoubtfulWindow publish_doubts(const AgentReport& report, const PageScopes& scopes, Scope scope);
+  PageScopes page_scopes(const AgentReport& report) const;
+  void publish_lists(const AgentReport& report);
   void save_reach(const AgentReport& report);
   void write_notes(const AgentReport& report);
+  DoubtfulWindow latest_window(Scope scope) const;
   void publish_slot(const AgentReport& report);
   void take(const Published& fresh, const AgentReport& report);
-  void close_doubt(const AgentReport& report);
+  void close_doubt(const AgentReport& report, const PerScope<SlotChain>& replaced);
   void leave_base_spans();
   void renew_page();
   void update_card(const AgentReport& report);
@@ -97,11 +96,12 @@ class AgentDriver {
   std::optional<UtcOffset> published_utc_;
   PerScope<SlotChain> chains_;
   Baseline published_baseline_;
-  PerScope<Doubts> doubts_;  // of the scopes that have a steerer
-  MarginBook margins_;
-  PerScope<ScopeId> last_ids_;    // which those are of
-  uint64_t next_page_check_ = 0;  // in rounds
-  bool own_slots_ = false;        // those on the page are this cluster's
+  LocalTime peak_ = LocalTime::min();  // that the counter reached, if it has gone back under those
+  Lists lists_;
+  PerScope<Doubts> doubts_;
+  std::optional<ListNotes> published_lists_;  // absent if the page lacks the margins too
+  uint64_t next_page_check_ = 0;              // in rounds
+  bool own_slots_ = false;                    // those on the page are this cluster's
   Duration nap_{};
   ReachFile reach_;
   Duration wall_;  // at `now_`

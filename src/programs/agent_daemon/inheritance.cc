@@ -19,7 +19,8 @@ struct ScopeNotes {
       visit(report->doubt_in(scope), report->doubt_in(scope).opposite, untested->eras[scope],
             untested->era_outlived[scope], untested->since[scope]);
     }
-    visit(later(memory->home_servers.region, memory->leases));
+    visit(later(memory->home_servers.region, memory->leases, untested->expiries[Scope::region],
+                untested->expiries[Scope::site]));
     memory->own_scopes = own_eras || memory->leases;
   }
 };
@@ -54,16 +55,67 @@ void take_terms(const SlotTerms& terms, HeldTime& time) {
   if (terms.unbroken_since != kNotKnownUnbroken) time.unbroken_since = terms.unbroken_since;
 }
 
-DoubtBook book_in(const PageContents& left, Scope scope, const AgentReport& report, uint64_t boot) {
-  const Slot& slot = left.slots[scope].slot;
-  const DoubtList& list = left.doubts[scope];
-  // A page that outlived a reboot may have lost its last writes.
-  if (left.slot.baseline.reading.markers.boot != boot)
-    return {{.windows = list.windows}, slot.doubtful, std::nullopt};
-  return {list, slot.doubtful, tested_until(slot, scope, report)};
+// An agent of 0.7.0 or before kept no such notes, so only its slots and the spans that it had set
+// aside show what was tested. Where there is neither, the list begins anew.
+ListNotes notes_of_older_agent(const PageContents& left, const AgentReport& report) {
+  ListNotes notes{.oscillator = left.slot.baseline.oscillator};
+  for (const Scope scope : kScopes) {
+    const auto& since = left.doubts[scope].complete_since;
+    const SlotTerms terms = left.terms[scope].value_or(SlotTerms{});
+    const Slot slot = left.slots[scope].undelayed();
+    const auto aside = report.untested ? report.untested->scopes[scope] : std::nullopt;
+    const Era era =
+        aside ? report.untested->eras[left.own_scopes() ? scope : Scope::cluster] : slot.era;
+    if (era.id == 0 || !era.valid()) continue;
+    const Estimate span = aside ? Estimate{aside->as_of, aside->span} : slot.estimate;
+    const LocalTime at = std::min(report.tested.value_or(kNever), span.as_of);
+    notes.spans[scope] = {era, span, aside ? std::nullopt : expiry_of(terms.lease), at};
+    notes.lists[scope] = {
+        .id = scope == Scope::cluster ? kClusterScope : left.scopes.ids[scope],
+        .era = era.id,
+        .complete_since = since,
+        .tested = (aside ? report.untested->since[scope] : span.at(at, era.rates()).earliest) -
+                  kReadMargin,
+        .unbroken_since =
+            terms.unbroken_since != kNotKnownUnbroken ? terms.unbroken_since : ClusterTime{}};
+    if (!since) continue;
+    notes.lists[scope].forgot = false;
+    notes.lists[scope].reboots = {
+        report.reboots[scope].value_or(reboot_before({*since, *since}, era))};
+  }
+  return notes;
+}
+
+// Only the cluster's list comes from another site's page.
+void inherit_lists(const PageContents& left, ListNotes notes, bool same_scopes,
+                   Inheritance& inheritance) {
+  PerScope<DoubtList> doubts;
+  PerScope<DoubtfulWindow> latest;
+  PerScope<MarginList> margins;
+  for (const Scope scope : kScopes) {
+    if (!same_scopes && scope != Scope::cluster) {
+      notes.spans[scope].reset();
+      continue;
+    }
+    doubts[scope] = left.doubts[scope];
+    latest[scope] = left.slots[scope].slot.doubtful;
+    if (left.margins) margins[scope] = (*left.margins)[scope];
+    HeldTime& time = inheritance.published.times[scope];
+    if (const ClusterTime resumed = notes.lists[scope].unbroken_since;
+        !time.estimate && resumed > ClusterTime{})
+      time.unbroken_since = resumed;
+  }
+  add_lost_spans(notes, inheritance.published, inheritance.untested);
+  inheritance.lists = {notes, doubts, latest, std::move(margins)};
 }
 
 }  // namespace
+
+Instant last_instant(const PageContents& left) {
+  const LocalTime ticks =
+      std::max(left.slot.baseline.reading.counter, left.watched.value_or(LocalTime::min()));
+  return {left.slot.baseline.oscillator, std::min(ticks, LocalTime{kLargestTicks})};
+}
 
 ScopeMemory scope_memory_of(const AgentReport& report, const HostMemory& memory) {
   ScopeMemory bytes{};
@@ -96,6 +148,8 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
   Untested untested = report.untested.value_or(Untested{});
   for (const Scope scope : kScopes) {
     untested.since[scope] = in_scope({1, untested.since.cluster(), {}}, scope).from;
+    report.doubt_in(scope) = report.doubt;
+    report.doubt_in(scope).from = in_scope({1, report.doubt.from, {}}, scope).from;
   }
   if (left.scope_memory) Decoder{*left.scope_memory}(ScopeNotes{&report, &memory, &untested});
   // The notes are written after the slots.
@@ -112,16 +166,21 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
     const Slot slot = left.slots[scope].undelayed();
     if (same_scopes) time.id = left.scopes.ids[scope];
     if (!same_scopes && scope != Scope::cluster) continue;
-    inheritance.books[scope] = book_in(left, scope, report, boot);
     inheritance.open_doubts[scope] = open_doubt(slot.doubtful, report.doubt_in(scope));
     if (slot.era.id == 0 || (slot.era != left.slot.era && !memory.own_scopes)) continue;
     // A slot that has lost its terms may be leased.
     if (!left.terms[scope] && memory.leases && scope != Scope::cluster) continue;
-    take_terms(left.terms[scope].value_or(SlotTerms{}), time);
+    if (const auto& terms = left.terms[scope]) take_terms(*terms, time);
     if (slot.era != left.slot.era) inheritance.published.own_eras[scope] = slot.era;
     time.estimate = slot.estimate;
     inheritance.slots[scope] = left.slots[scope];
   }
+  ListNotes notes = left.list_notes.empty()
+                        ? notes_of_older_agent(left, report)
+                        : ListNotes::in(left.list_notes, cluster).value_or(ListNotes{});
+  // A page that outlived a reboot may have lost its last writes.
+  if (left.slot.baseline.reading.markers.boot != boot) notes = {};
+  inherit_lists(left, notes, same_scopes, inheritance);
   return inheritance;
 }
 

@@ -12,7 +12,7 @@
 
 #include "common/time/margin_list.h"
 #include "common/time/slot.h"
-#include "protocol/agent/report.h"
+#include "protocol/agent/list_notes.h"
 
 namespace sc {
 
@@ -23,40 +23,54 @@ class MarginBook {
 
   MarginBook() = default;
   // As the last agent left them. It may have published other slots since the last test.
-  MarginBook(PerScope<MarginList> lists, const PerScope<DelayedSlot>& slots,
-             std::optional<LocalTime> tested);
+  MarginBook(PerScope<MarginList> lists, const ListNotes& notes);
 
-  // Each is in its scope's time, and has the largest margin of any scope.
+  // Each is in its scope's time. The cluster's has the largest margin of any scope.
   const PerScope<MarginList>& lists() const { return lists_; }
+  // These two are absent if no read of that scope is left to test.
+  std::optional<TestedSpan> tested_span(Scope scope) const;
+  std::optional<ClusterTime> tested_until(Scope scope) const;
 
-  // The host has left that scope, so no answer can test its reads.
-  void leave(Scope scope) { reads_[scope] = {.complete = false}; }
+  // A window covers the reads that are left to test in that scope.
+  void forget(Scope scope) { reads_[scope] = {}; }
+  // The counter was replaced, and this span on the new one holds the old ones.
+  void carry(Scope scope, const Estimate& carried);
   // With each report, and the slots that go with it. True if the lists have changed.
-  bool note(const PerScope<SlotChain>& chains, OscillatorId oscillator, const AgentReport& report);
+  bool note(const PerScope<SlotChain>& chains, const AgentReport& report);
 
  private:
-  // What programs have read in one scope since the last test.
+  struct ReadSlot {
+    DelayedSlot slot;
+    std::optional<ClusterTime> expiry;
+  };
+  // What programs have read in one scope since a test last covered it.
   struct Reads {
-    std::vector<DelayedSlot> slots;  // the first was in force at that test
-    bool complete = true;            // no slot is missing
+    std::vector<ReadSlot> slots;  // the first was in force at that test
+    LocalTime since;              // that test
+    ClusterTime tested_until;     // the lower edge then
+    bool complete = true;         // no slot is missing
+    bool ended = false;           // the scope had no slot at that test
     // The largest jump that may have come since answers last tested this scope.
     Duration jump{};
+
+    void add(const SlotChain& chain);
+    LocalTime first_read(const DelayedSlot& slot) const;
+    bool was_readable() const;
+    Duration largest_jump(const Estimate& answer) const;
+    Duration largest_error(const Estimate& answer) const;
+  };
+  // What answers show of those reads, up to some instant.
+  struct Finding {
+    LocalTime until;
+    Duration margin{};
+    Duration jump{};  // as in Reads, afterwards
   };
 
-  void add_slot(Scope scope, const DelayedSlot& slot);
-  void carry_over(const AgentReport& report);
-  Duration largest_jump(const Reads& reads, const Estimate& answer) const;
-  Duration largest_error(const Reads& reads, const Estimate& answer) const;
-  std::optional<Duration> margin_until(LocalTime tested, const AgentReport& report);
-  bool was_readable(const Reads& reads) const;
-  LocalTime first_read(const DelayedSlot& slot) const;  // since the last test
-  void list(Scope scope, LocalTime tested, Duration margin);
+  std::optional<Finding> find(Scope scope, const AgentReport& report) const;
+  void list(Scope scope, const Finding& finding);
 
   PerScope<MarginList> lists_;
   PerScope<Reads> reads_;
-  std::optional<LocalTime> tested_;
-  OscillatorId oscillator_ = 0;  // of `reads_` and `tested_`
-  uint64_t jumps_ = 0;           // that the agent had found at the last report
 };
 
 }  // namespace sc

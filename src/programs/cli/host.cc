@@ -102,7 +102,8 @@ Result<HostStates> inspect_scopes(const std::string& page) {
   const auto notes = decode<AgentNotes>(contents.notes);
   if (!notes)
     return fail("{}: its agent is still starting, or of another version", page_path(page));
-  HostState shared{.report = notes->report,
+  HostState shared{.page = std::make_shared<PageContents>(contents),
+                   .report = notes->report,
                    .own_scopes = contents.own_scopes(),
                    .now = local_now(page_path(page), contents),
                    .unused_vmclock = unused_vmclock(contents.clock)};
@@ -124,9 +125,8 @@ Result<HostStates> inspect_scopes(const std::string& page) {
       state.unbroken_since = terms->unbroken_since;
     }
     state.doubts = contents.all_doubts(scope);
-    // One list serves all scopes, unless they have times of their own.
     if (const auto& margins = contents.margins)
-      state.margins = (*margins)[contents.own_scopes() ? scope : Scope::cluster];
+      state.margins = (*margins)[contents.own_lists() ? scope : Scope::cluster];
     // Replies tell only of the cluster's outage.
     if (own && contents.own_scopes()) state.report.outage = {};
     if (state.now && slot.era.id != 0) state.age = *state.now - slot.estimate.as_of;
@@ -174,8 +174,8 @@ std::optional<Duration> HostState::lease_left() const {
 
 std::optional<Duration> HostState::base_half_width() const {
   if (!lease_left() || !lease || !lease->base || !now) return std::nullopt;
-  const Duration width = lease->base->at(*now, era.rates()).half_width() + kReadMargin;
-  return width <= era.refuse ? std::optional{width} : std::nullopt;
+  const Span base = lease->base->at(*now, era.rates()).padded(kReadMargin);
+  return can_be_read(base, era, std::nullopt) ? std::optional{base.half_width()} : std::nullopt;
 }
 
 std::vector<std::string> HostState::warnings() const {

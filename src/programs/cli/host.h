@@ -9,6 +9,7 @@
 #include "common/time/lease.h"
 #include "common/time/margin_list.h"
 #include "library/reader/c_types.h"
+#include "platform/page/page.h"
 #include "protocol/agent/report.h"
 #include "tools/admin/view.h"
 
@@ -30,6 +31,7 @@ struct HostState {
   std::string scope_name;    // "cluster", or the site's or the region's
   Result<Span> span;         // or why the read was refused
   int error = SPANCLOCK_OK;  // of that read
+  std::shared_ptr<const PageContents> page;
   AgentReport report;
   Era era;                            // id 0: the page holds no span
   DoubtfulWindow doubtful;            // the latest

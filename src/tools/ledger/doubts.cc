@@ -4,6 +4,8 @@
 #include <array>
 #include <cctype>
 
+#include "common/time/delay.h"
+
 namespace sc::ledger {
 namespace {
 
@@ -28,7 +30,10 @@ uint64_t digest_of(const Stamp& stamp) {
 
 void unlist(Stamp& stamp, Trust trust = Trust::unlisted) {
   const Scope scope = stamp.widest_scope();
-  Stamp widened{.trust = trust, .place = stamp.place, .unique = digest_of(stamp)};
+  Stamp widened{.trust = trust,
+                .lost_a_span = stamp.lost_a_span || std::ranges::count(stamp.origin.all, 0) < 2,
+                .place = stamp.place,
+                .unique = digest_of(stamp)};
   widened.origin[scope] = stamp.origin[scope];
   widened.spans[scope] = {INT64_MIN, INT64_MAX};
   stamp = widened;
@@ -78,9 +83,28 @@ bool Doubts::Reboot::may_follow(Edges span, int64_t apart) const {
   return reach.latest >= time.earliest && width * (1'000'000 / 2) >= age * drift_ppm;
 }
 
-bool Doubts::List::may_precede_reboot(Edges span, int64_t apart) const {
-  return std::ranges::any_of(reboots,
-                             [&](const Reboot& reboot) { return reboot.may_follow(span, apart); });
+// A span widens at the full rate from 2 * kDelay after its sync.
+int64_t Doubts::Reboot::last_sync_of(Edges span) const {
+  const __int128_t width = __int128_t{span.latest} - span.earliest;
+  const __int128_t age = width * (1'000'000 / 2) / drift_ppm + Duration{3 * kDelay}.count();
+  return static_cast<int64_t>(std::max<__int128_t>(span.earliest - age, INT64_MIN));
+}
+
+std::optional<int64_t> Doubts::List::before_reboot(Edges span, int64_t apart) const {
+  std::optional<int64_t> earliest;
+  for (const Reboot& reboot : reboots) {
+    if (reboot.may_follow(span, apart))
+      earliest = std::min(earliest.value_or(INT64_MAX), reboot.last_sync_of(span));
+  }
+  return earliest;
+}
+
+const Doubts::Reboot* Doubts::List::beginning_in(Edges span) const {
+  const auto found = std::ranges::find_if(reboots, [&](const Reboot& reboot) {
+    const int64_t from = reboot.time.earliest;
+    return span.earliest < from && from <= span.latest && covers(listed, {from, span.latest});
+  });
+  return found == reboots.end() ? nullptr : &*found;
 }
 
 void Doubts::List::raise_margin(Edges time, int64_t margin_ns) {
@@ -195,24 +219,35 @@ std::optional<Stamp> Doubts::listed_spans(const Host& known, bool commit_stamp, 
     const Edges read{commit_stamp ? earliest_behind(span.earliest) : span.earliest, span.latest};
     const Edges reach = padded(read, furthest_apart(listed_in));
     const bool in_shared_list = all_listed || covers(known.shared.listed, reach);
-    if (!in_shared_list && !covers(list.listed, read)) {
+    const bool covered = in_shared_list || covers(list.listed, read);
+    const Reboot* begins = covered ? nullptr : list.beginning_in(read);
+    if (!covered && begins == nullptr) {
       const bool lost = in_gap(list.listed, read) || in_gap(known.shared.listed, reach);
       if (lost && kept.origin == Origin{}) return std::nullopt;
       continue;
     }
-    if (!all_listed && (list.may_precede_reboot(read, 0) ||
-                        known.shared.may_precede_reboot(read, furthest_apart(listed_in))))
-      continue;
     kept.origin[scope] = stamp.origin[scope];
-    kept.spans[scope] = span;
+    Edges& judged = kept.spans[scope] = span;
+    // The serial order of commit stamps is that of their values, however wrong those are.
+    if (!commit_stamp) {
+      // Whatever was read before the list's first span was read before that span's end.
+      if (begins != nullptr) judged.latest = std::max(span.latest, begins->time.latest);
+      for (const auto& earliest : {list.before_reboot(span, 0),
+                                   known.shared.before_reboot(span, furthest_apart(listed_in))}) {
+        if (!earliest) continue;
+        judged.earliest = std::min(judged.earliest, *earliest);
+        kept.trust = Trust::backdated;
+      }
+    }
     if (const auto touched = hull(all_listed ? known.named_windows[scope] : list.windows, read)) {
-      kept.spans[scope] = {std::min(span.earliest, touched->earliest),
-                           std::max(span.latest, touched->latest)};
+      judged = {std::min(judged.earliest, touched->earliest),
+                std::max(judged.latest, touched->latest)};
       kept.trust = Trust::doubtful;
       break;
     }
     all_listed = in_shared_list;
   }
+  kept.lost_a_span = kept.origin != stamp.origin;
   return kept;
 }
 
@@ -239,6 +274,13 @@ int64_t Doubts::unbroken_since(std::string_view host, Scope scope, Edges span) c
   consult(found->second.own[scope], span);
   consult(found->second.shared, padded(span, furthest_apart(scope)));
   return since;
+}
+
+Scope Doubts::scope_of_unnamed() const {
+  Scope narrowest = Scope::cluster;
+  for (const auto& [name, host] : hosts_)
+    narrowest = std::max(narrowest, host.widest.value_or(Scope::cluster));
+  return narrowest;
 }
 
 std::optional<std::string> Doubts::unmatched_host() const {

@@ -21,13 +21,14 @@
 
 namespace sc::ledger {
 
-// Of the records of a host's list. Version 2 added the margins and the last resume.
-inline constexpr int64_t kListVersion = 2;
+// Of the records of a host's list. From version 2 on, each clear time has a margin. From 3 on, it
+// also has a scope and a reboot.
+inline constexpr int64_t kListVersion = 3;
 
 class Doubts {
  public:
   // A host's clocks may jump forward unseen before it reboots, and its stamps then lie in the time
-  // of its next list. But such a jump widens a span as time does.
+  // of its next list. But such a jump widens a span as time does, so the width dates the last sync.
   struct Reboot {
     Edges time;  // from the start of that list, until the old spans had all begun to widen
     int64_t drift_ppm = 0;
@@ -35,6 +36,8 @@ class Doubts {
     // Whether it is wide enough to be such a stamp. Its scope's time may be `apart` from this
     // one's.
     bool may_follow(Edges span, int64_t apart) const;
+    // If it is, it was read no earlier than this.
+    int64_t last_sync_of(Edges span) const;
     bool operator==(const Reboot&) const = default;
   };
 
@@ -62,6 +65,9 @@ class Doubts {
   // listed span. INT64_MAX if they don't say.
   int64_t unbroken_since(std::string_view host, Scope scope, Edges span) const;
 
+  // The narrowest that any host's lone spans are taken to be in, if they name no timescale.
+  Scope scope_of_unnamed() const;
+
   // A host that has windows alone, and that `widen` was never asked about.
   std::optional<std::string> unmatched_host() const;
 
@@ -86,7 +92,10 @@ class Doubts {
     void raise_margin(Edges time, int64_t margin_ns);
     int64_t margin_of(Edges span) const;  // the largest that it touches
     void close();
-    bool may_precede_reboot(Edges span, int64_t apart) const;
+    // If the span may be from before a reboot: the earliest at which it was read.
+    std::optional<int64_t> before_reboot(Edges span, int64_t apart) const;
+    // The reboot at which the list begins, if that is within the span.
+    const Reboot* beginning_in(Edges span) const;
   };
   struct Host {
     List shared;  // the records that name no scope

@@ -249,6 +249,8 @@ Result<> EventBuilder::check_timescale_is_plain() const {
 Result<> EventBuilder::take_reboot() {
   for (const Field field : {kRebootFrom, kRebootTo, kRebootDrift})
     if (!has(field)) return lacks(field);
+  if (integers_[kRebootDrift] < 1)
+    return fail("{} is {}, but must be positive", names()[kRebootDrift], integers_[kRebootDrift]);
   event_.reboot = {{integers_[kRebootFrom], integers_[kRebootTo]}, integers_[kRebootDrift]};
   return {};
 }
@@ -256,13 +258,13 @@ Result<> EventBuilder::take_reboot() {
 Result<const Event*> EventBuilder::finish() {
   event_.reboot.reset();
   if (has(kRebootFrom) || has(kRebootTo) || has(kRebootDrift)) TRY(take_reboot());
-  event_.margin_ns = has(kMargin) ? integers_[kMargin] : 0;
-  event_.unbroken_since_ns = has(kUnbrokenSince) ? integers_[kUnbrokenSince] : INT64_MAX;
-  event_.version = has(kListFormat) ? integers_[kListFormat] : 1;
+  event_.margin_ns = integer(kMargin);
+  event_.unbroken_since_ns = integer(kUnbrokenSince);
+  event_.version = integer(kListFormat);
   event_.id = has(kId) ? texts_[kId] : "";
   event_.host = has(kHost) ? texts_[kHost] : "";
   event_.names_timescale = has(kTimescale);
-  event_.seq = has(kSeq) ? std::optional(integers_[kSeq]) : std::nullopt;
+  event_.seq = integer(kSeq);
   drop_unread_span();
   TRY(check_timescale_is_plain());
 

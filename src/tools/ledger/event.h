@@ -110,9 +110,9 @@ struct Event {
   bool is_dated = false;  // its time may be a real cluster's
   std::vector<std::string_view> after;
   std::optional<Doubts::Reboot> reboot;  // these four are of a host's list
-  int64_t margin_ns = 0;
-  int64_t unbroken_since_ns = INT64_MAX;
-  int64_t version = 1;
+  std::optional<int64_t> margin_ns;
+  std::optional<int64_t> unbroken_since_ns;
+  std::optional<int64_t> version;
 };
 
 // Gathers one record's fields into an Event.
@@ -146,6 +146,9 @@ class EventBuilder {
   static constexpr SpanFields kSite{kSiteEarliest, kSiteLatest, kSiteTimescale};
 
   bool has(Field field) const { return (given_ >> field & 1U) != 0; }
+  std::optional<int64_t> integer(Field field) const {
+    return has(field) ? std::optional(integers_[field]) : std::nullopt;
+  }
   bool has_span(SpanFields fields) const;
   bool has_narrower_span() const { return has_span(kRegion) || has_span(kSite); }
   bool has_span_in_stamps_timescale(Scope scope) const;

@@ -26,6 +26,7 @@ void Census::add(const Event& event) {
   any_dated |= event.is_dated;
   if (event.is_zero && !first_zero) first_zero = event.stamp;
   if (event.stamp.trust == Trust::doubtful) ++doubtful;
+  if (event.stamp.trust < Trust::doubtful && event.stamp.lost_a_span) ++partly_listed;
   if (event.stamp.trust == Trust::unlisted && unlisted++ == 0) first_unlisted = event.stamp;
 }
 
@@ -35,6 +36,7 @@ void Census::add(const Census& other) {
   highest_seq = std::max(highest_seq, other.highest_seq);
   doubtful += other.doubtful;
   unlisted += other.unlisted;
+  partly_listed += other.partly_listed;
   any_timescale |= other.any_timescale;
   any_dated |= other.any_dated;
   keep_first(first_unlisted, other.first_unlisted);
@@ -188,7 +190,8 @@ Mention Input::mention(const Stamp& stamp, std::optional<Scope> scope) const {
                   .earliest = stamp.spans[shown].earliest,
                   .latest = stamp.spans[shown].latest,
                   .timescale = schema_.timescales.name(stamp.origin[shown]),
-                  .trust = stamp.trust};
+                  .trust = stamp.trust,
+                  .lost_a_span = stamp.lost_a_span};
 
   const auto buffer = std::make_unique_for_overwrite<Buffer>();
   const auto block = block_from(stamp.place, *buffer);

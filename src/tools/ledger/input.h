@@ -26,13 +26,15 @@ struct Mention {
   int64_t latest = 0;
   std::string timescale;  // of that span; empty if the ledger names none
   Trust trust = Trust::sound;
+  bool lost_a_span = false;  // as in Stamp
 };
 
 // What a scan has seen.
 struct Census {
   uint64_t events = 0;
-  uint64_t doubtful = 0;  // that touched a doubtful window
-  uint64_t unlisted = 0;  // that lay outside their host's list
+  uint64_t doubtful = 0;       // that touched a doubtful window
+  uint64_t unlisted = 0;       // that lay outside their host's list
+  uint64_t partly_listed = 0;  // of which that is true in some scopes only
   std::optional<Stamp> first_unlisted;
   std::optional<Stamp> first_zero;
   bool any_dated = false;

@@ -27,6 +27,8 @@ uint64_t distance(Edges a, Edges b) {
 // the later event's host knows of no resume since the earlier.
 void allow_for_a_resume(Claim& claim, const Stamp& first, const Stamp& second, const Input& input) {
   constexpr auto kShortGap = static_cast<uint64_t>(kAcrossAResume.count());
+  if (claim.scope == Scope::cluster && claim.second.timescale.empty())
+    claim.scope = input.schema().doubts.scope_of_unnamed();
   if (claim.scope == Scope::cluster || claim.verdict == Verdict::unproved ||
       claim.distance_ns <= kShortGap)
     return;
@@ -38,7 +40,8 @@ void allow_for_a_resume(Claim& claim, const Stamp& first, const Stamp& second, c
     return;
   claim.may_cross_a_resume = true;
   claim.distance_ns = kShortGap;
-  if (first.origin.cluster() == 0 || first.origin.cluster() != second.origin.cluster() ||
+  if (claim.second.timescale.empty() || first.origin.cluster() == 0 ||
+      first.origin.cluster() != second.origin.cluster() ||
       judge(first, second, Scope::cluster) != claim.verdict)
     return;
   claim.distance_ns = std::max(kShortGap, distance(first.spans.cluster(), second.spans.cluster()));
@@ -315,6 +318,28 @@ Result<std::optional<Scope>> scope_of_list(const std::vector<std::string_view>& 
   return fail("scope is {}, but must be cluster, region or site", shown(words.front()));
 }
 
+// A field that a store has dropped would otherwise pass for a list that had nothing to say.
+Result<> check_fields_of_list(const Event& record) {
+  const int64_t version = record.version.value_or(record.unbroken_since_ns ? 2 : 1);
+  if (version < 1 || version > kListVersion)
+    return fail("this list has version {}, and this spanclock reads only 1 to {}", version,
+                kListVersion);
+  if (record.margin_ns.value_or(0) < 0)
+    return fail("margin_ns is {}, which is negative", record.margin_ns.value_or(0));
+  const auto lacks = [&](std::string_view field, std::string_view advice = "") {
+    return fail("this record has no {}, which its host printed. Keep every field of a list{}",
+                field, advice);
+  };
+  if (version >= 3 && record.after.empty()) return lacks("scope");
+  if (record.id != "clear") return {};
+  if (version >= 3 && !record.reboot) return lacks("reboot_from_ns");
+  if (version >= 2 && !record.margin_ns)
+    return lacks("margin_ns", version > 2 ? ""
+                                          : ". If its agent was of release 0.6.0, which gave no "
+                                            "margins, set this record's version to 1");
+  return {};
+}
+
 Result<Doubts> read_doubts(const Options& options) {
   if (std::ranges::count(options.paths, "-") + std::ranges::count(options.doubtful_paths, "-") > 1)
     return fail("standard input is needed twice, but can be read only once");
@@ -331,15 +356,12 @@ Result<Doubts> read_doubts(const Options& options) {
   const auto read = input.scan(1, [&](unsigned /*worker*/, const Event& record) -> Result<> {
     const std::string_view kind = record.id;
     if (record.host.empty()) return fail("this window has no host");
-    if (record.version < 1 || record.version > kListVersion)
-      return fail("this list has version {}, and this spanclock reads only 1 to {}", record.version,
-                  kListVersion);
-    if (record.margin_ns < 0) return fail("margin_ns is {}, which is negative", record.margin_ns);
+    TRY(check_fields_of_list(record));
     const std::optional<Scope> scope = TRY(scope_of_list(record.after));
     if (record.reboot) doubts.add_reboot(record.host, scope, *record.reboot);
     if (kind == "clear")
-      doubts.add_clear(record.host, scope, record.stamp.spans.cluster(), record.margin_ns,
-                       record.unbroken_since_ns);
+      doubts.add_clear(record.host, scope, record.stamp.spans.cluster(),
+                       record.margin_ns.value_or(0), record.unbroken_since_ns.value_or(INT64_MAX));
     else if (kind == "doubtful" || kind.empty())
       doubts.add_window(record.host, scope, record.stamp.spans.cluster());
     else
@@ -424,6 +446,7 @@ Result<Findings> check_order(const Options& options) {
                     .contradicted = score.count(Verdict::contradicted),
                     .doubtful = input.census().doubtful,
                     .unlisted = input.census().unlisted,
+                    .partly_listed = input.census().partly_listed,
                     .neighbours = score.neighbours(),
                     .resolution_ns = score.resolution_ns()};
   if (sequence) findings.outline = outline_of(*sequence, input, by);
@@ -431,7 +454,9 @@ Result<Findings> check_order(const Options& options) {
     findings.first_unlisted = input.mention(*stamp);
     findings.resolution_ns = kNoResolution;
   }
-  findings.has_narrower_scopes = input.schema().timescales.any_narrower();
+  findings.has_narrower_scopes =
+      input.schema().timescales.any_narrower() ||
+      (!input.census().any_timescale && input.schema().doubts.scope_of_unnamed() != Scope::cluster);
   for (const auto& pair : score.examples()) {
     Claim& claim = findings.examples.emplace_back(claim_of(pair, input));
     if (pair.first && !serial) allow_for_a_resume(claim, *pair.first, pair.second, input);

@@ -53,6 +53,7 @@ struct Claim {
   bool any_is(Trust trust) const {
     return second.trust == trust || (first && first->trust == trust);
   }
+  bool any_lost_a_span() const { return second.lost_a_span || (first && first->lost_a_span); }
   bool any_is_unlisted() const { return any_is(Trust::unlisted) || any_is(Trust::beside_gap); }
 };
 
@@ -83,8 +84,9 @@ struct Findings {
   uint64_t unproved = 0;
   uint64_t unrelated = 0;
   uint64_t contradicted = 0;
-  uint64_t doubtful = 0;  // these two count events
+  uint64_t doubtful = 0;  // these three count events
   uint64_t unlisted = 0;
+  uint64_t partly_listed = 0;
   std::optional<Mention> first_unlisted;
   Neighbours neighbours;
   // Every two events that were further apart than this came in the claimed order.

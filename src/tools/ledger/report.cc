@@ -45,12 +45,20 @@ std::string line_of(const Mention& event) {
   text += fmt::format("  [{}, {}]", event.earliest, event.latest);
   if (!event.timescale.empty()) text += " in " + shown(event.timescale);
   if (event.trust == Trust::padded) text += ", padded by its host's margin";
+  if (event.trust == Trust::backdated) text += ", widened back to before its host's reboot";
+  if (event.lost_a_span && event.trust != Trust::doubtful)
+    text += ", with a span left out by its host's list";
   return text + (event.trust == Trust::doubtful ? ", widened over a doubtful window\n" : "\n");
+}
+
+std::string why_unrelated(const Claim& claim) {
+  return claim.any_lost_a_span() ? "their hosts' lists leave them no spans in one timescale"
+                                 : "they share no timescale";
 }
 
 std::string reason_of(const Claim& claim, bool serial) {
   const std::string distance = milliseconds(claim.distance_ns);
-  if (claim.verdict == Verdict::unrelated) return "they share no timescale";
+  if (claim.verdict == Verdict::unrelated) return why_unrelated(claim);
   if (claim.any_is(Trust::unlisted)) return std::string(kUnlistedReason);
   if (claim.verdict == Verdict::contradicted && claim.distance_ns == 0)
     return "the second id has the same time and a lower `unique`";
@@ -78,7 +86,8 @@ Json json_of(const Mention& event) {
   json["earliest_ns"] = event.earliest;
   json["latest_ns"] = event.latest;
   if (!event.timescale.empty()) json["timescale"] = event.timescale;
-  if (event.trust == Trust::padded) json["padded"] = true;
+  if (event.trust == Trust::padded || event.trust == Trust::backdated) json["padded"] = true;
+  if (event.lost_a_span && event.trust < Trust::doubtful) json["partly_listed"] = true;
   if (event.trust == Trust::doubtful) json["doubtful"] = true;
   if (event.trust >= Trust::unlisted) json["unlisted"] = true;
   return json;
@@ -200,6 +209,9 @@ std::string to_text(const Findings& findings) {
                       findings.files == 1 ? "" : "s", word(kBysInFull, findings.by));
   if (findings.doubtful > 0)
     text += fmt::format("Doubtful: {} of them, whose spans were widened.\n", findings.doubtful);
+  if (findings.partly_listed > 0)
+    text += fmt::format("Partly listed: {} of them, whose lists don't cover all their scopes.\n",
+                        findings.partly_listed);
   if (findings.first_unlisted)
     text += fmt::format("Unlisted: {} of them prove nothing, since {}. The first is\n{}{}",
                         findings.unlisted, kUnlistedReason, line_of(*findings.first_unlisted),
@@ -228,6 +240,7 @@ std::string to_json(const Findings& findings) {
             {"unrelated", findings.unrelated},
             {"doubtful", findings.doubtful},
             {"unlisted", findings.unlisted},
+            {"partly_listed", findings.partly_listed},
             {"neighbours", json_of(findings.neighbours)},
             {"resolution_ns", json_of_resolution(findings.resolution_ns)},
             {"resolution_excepts_resumes", excepts_resumes(findings)},
@@ -246,7 +259,7 @@ std::string to_text(const Claim& pair) {
              distance;
   const bool unlisted = pair.any_is_unlisted();
   if (unlisted) reason = kUnlistedReason;
-  if (pair.verdict == Verdict::unrelated) reason = "they share no timescale";
+  if (pair.verdict == Verdict::unrelated) reason = why_unrelated(pair);
   std::string text = fmt::format("{}: {}\n", order, reason);
   if (pair.may_cross_a_resume)
     text +=

@@ -60,6 +60,7 @@ using Origin = PerScope<uint16_t>;
 enum class Trust : uint8_t {
   sound,
   padded,      // its spans have been widened by the margin of their clear time
+  backdated,   // one reaches back to a sync from before its host's reboot
   doubtful,    // its span has been widened over a window
   unlisted,    // the list may lack a window there, so its span has been widened over all time
   beside_gap,  // the same, because another event shows that one of its host's lists was lost
@@ -75,6 +76,7 @@ struct Stamp {
   PerScope<Edges> spans;  // zeros where `origin` has 0
   Origin origin;
   Trust trust = Trust::sound;
+  bool lost_a_span = false;  // its host's lists left it one in another scope
   Location place;
   // Of an id that is judged by its serial order. Once a list has changed the spans, it is kDigest
   // and a digest of what was written, so that records which differed still do.
