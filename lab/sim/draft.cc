@@ -284,6 +284,11 @@ std::string draw_regions(const Shape& shape, Dice& dice) {
   return regions_text(shape, draw_sites_of_regions(shape, dice));
 }
 
-Draft draw_scenario(uint64_t seed) { return Drafter(seed).draw(); }
+Draft draw_scenario(uint64_t seed) {
+  constexpr double kShareOfJumps = 0.08;
+  if (seed > kLastPinnedSeed && Dice(random_for(seed, "lists")).chance(kShareOfJumps))
+    return draw_jumps(seed);
+  return Drafter(seed).draw();
+}
 
 }  // namespace sc::lab

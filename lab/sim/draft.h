@@ -21,7 +21,12 @@ struct Draft {
   std::string text() const;
 };
 
+// The seeds up to this one are pinned by tests and by CI, and get none of `draw_jumps`.
+inline constexpr uint64_t kLastPinnedSeed = 700;
+
 Draft draw_scenario(uint64_t seed);
+// A whole run on jumps of hosts' clocks, and on their lists of doubtful windows.
+Draft draw_jumps(uint64_t seed);
 
 // What the faults need to know of the cluster that they are drawn for.
 struct Shape {

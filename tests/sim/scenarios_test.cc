@@ -274,5 +274,16 @@ TEST_P(Seeds, FailOnlyByOpenBugs) {
 INSTANTIATE_TEST_SUITE_P(Swarm, Seeds, testing::Range<uint64_t>(1, 701),
                          [](const auto& seed) { return fmt::format("seed_{}", seed.param); });
 
+using Jumps = testing::TestWithParam<uint64_t>;
+
+TEST_P(Jumps, LeaveNoListThatProvesAFalseOrder) {
+  const Report report =
+      simulate(parse_scenario(draw_jumps(GetParam()).text(), "drawn.toml").value());
+  EXPECT_THAT(report.failures, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Swarm, Jumps, testing::Range<uint64_t>(1, 41),
+                         [](const auto& seed) { return fmt::format("seed_{}", seed.param); });
+
 }  // namespace
 }  // namespace sc::lab
