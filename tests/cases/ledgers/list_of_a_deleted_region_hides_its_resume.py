@@ -1,8 +1,9 @@
-"""Right: `order` vouches for a gap of over 100 ms in a region's scope only if there was no resume since
-the earlier event, because "a gap across a resume is no duration" (docs/ledgers.md).
-Trigger: region r1, which is site a, falls behind the cluster in a cut. After the cut an operator gives
-it to site b, so it resumes with a step forward. One event is stamped before that, and one after, on a
-new host. The region is deleted, and that host's list is taken then. In the control the region stays."""
+"""Right: `order` vouches for a gap of over 100 ms in a region's scope only if there was no resume
+since the earlier event, because "a gap across a resume is no duration" (docs/ledgers.md).
+Trigger: region r1, which is site a, falls behind the cluster in a cut. After the cut an operator
+gives it to site b, so it resumes with a step forward. One event is stamped before that, and one
+after, on a new host. The region is deleted, and that host's list is taken then. In the control the
+region stays."""
 
 import json
 import subprocess
@@ -66,7 +67,7 @@ with Net([2, 3], hosts=1, flags=FLAGS, ppm=PPM, burst=1, remote=False, drift=0) 
     words += ["--pair", "first", "second"]
     print(lists.splitlines()[-1], run(*words), sep="\n")
     gap = json.loads(until(lambda: run(*words, "--json"), 1, "no proof"))["gap_ns"]
-    most = real * (1 + 1.01 * (PPM + SLEW_PPM) / 1e6)  # that the region's time can gain without a step
+    most = real * (1 + 1.01 * (PPM + SLEW_PPM) / 1e6)  # that the region can gain without a step
     verdict(
         gap > most,
         f"`order` vouches for a gap of {gap / MS:.1f} ms. The two reads were at most"
