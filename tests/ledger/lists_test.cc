@@ -95,6 +95,7 @@ TEST_F(Lists, AFieldThatTheHostPrintedMustNotBeMissing) {
   EXPECT_THAT(outcome_with("3,5,0,cluster,1,2,0"), HasSubstr("must be positive"));
   EXPECT_THAT(outcome_with("2,NULL,,,,,"), HasSubstr("has no margin_ns"));
   EXPECT_THAT(outcome_with(",,0,,,,"), HasSubstr("has no margin_ns"));
+  EXPECT_THAT(outcome_with(",,,cluster,1,2,350"), HasSubstr("has no margin_ns"));
   EXPECT_EQ(outcome_with("1,,,,,,"), "1/0/0");
 }
 
@@ -126,9 +127,9 @@ class Reboots : public Lists {
   int64_t earliest_of(int64_t earliest, int64_t latest) {
     options.doubtful_paths = {folder + "/list"};
     std::ofstream(options.doubtful_paths[0])
-        << columns << ",scope,reboot_from_ns,reboot_to_ns,reboot_drift_ppm\n"
-        << "sure,clear,-9,9,,,,\nh,clear,100,199,cluster,,,\n"
-        << fmt::format("h,clear,{0},{1},cluster,{0},{2},350\n", kBooted, 9 * kBooted,
+        << columns << ",scope,reboot_from_ns,reboot_to_ns,reboot_drift_ppm,margin_ns\n"
+        << "sure,clear,-9,9,,,,,\nh,clear,100,199,cluster,,,,\n"
+        << fmt::format("h,clear,{0},{1},cluster,{0},{2},350,0\n", kBooted, 9 * kBooted,
                        kBooted + 420'000'000);
     outcome_of(
         fmt::format("id,host,earliest_ns,latest_ns\na,sure,0,0\nb,h,{},{}\n", earliest, latest));

@@ -31,16 +31,6 @@ std::optional<Span> Reach::into(const Span& first, uint64_t present_boot, LocalT
   return wrong.latest >= first.earliest ? std::optional{wrong} : std::nullopt;
 }
 
-// The last sync came before `first`, and a span widens at the full rate from 2 * kDelay after that.
-std::optional<Reboot> Reach::reboot_into(const Span& first) const {
-  const ClusterTime from = delayed(first, era.rates()).earliest - kReadMargin;
-  if (highest_read(Slot({}, era, estimate), kRenewal + era.readable_for()) < from)
-    return std::nullopt;
-  const int64_t length_ms = std::min<int64_t>((first.latest + 3 * kDelay - from) / 1ms, UINT32_MAX);
-  return Reboot{from, static_cast<uint32_t>(length_ms),
-                static_cast<uint16_t>(2 * era.oscillator_ppm + era.slew_ppm)};
-}
-
 bool Reach::stands_for(const Reach& later) const {
   return oscillator == later.oscillator && era == later.era && unseen == later.unseen &&
          last_era().stands_for(later.last_era(), era.refuse) &&
@@ -98,8 +88,6 @@ ReachFile::ReachFile(Path path, ClusterId cluster)
 void ReachFile::note(Scope scope, const Reach& reach) {
   auto& stored = stored_.scopes[scope];
   if (std::exchange(noted_[scope], true) && stored && stored->stands_for(reach)) return;
-  if (stored && stored->boot != reach.boot)
-    stored_.reboots[scope] = stored->reboot_into(reach.estimate.span);
   const LastEra before = stored.value_or(Reach{}).last_era();
   stored = reach;
   stored->estimate.basis = before.basis_to_store(reach.last_era());

@@ -36,8 +36,6 @@ struct Reach {
 
   // What wrong spans may touch, if that reaches a list which begins with `first`, at `now`.
   std::optional<Span> into(const Span& first, uint64_t present_boot, LocalTime now) const;
-  // For another boot, whose first span this is. Nothing if no read of this one can reach that far.
-  std::optional<Reboot> reboot_into(const Span& first) const;
   LastEra last_era() const {
     // A span that is too wide gives no read as high as its upper edge.
     const auto [earliest, latest] = estimate.span;
@@ -62,7 +60,6 @@ class ReachFile {
   // The least of any scope in that boot. It rises in all, but falls only in those that have a span.
   Duration unseen(uint64_t boot) const;
   void raise_unseen(uint64_t boot, Duration unseen);
-  const PerScope<std::optional<Reboot>>& reboots() const { return stored_.reboots; }
   // Only an earlier boot's. Within one the page has it, and an operator deletes that to clear it.
   ListedFloor disproved_before(uint64_t boot, SiteId home) const;
   void note_disproved(uint64_t boot, SiteId home, const ListedFloor& floor);
@@ -82,10 +79,12 @@ class ReachFile {
     uint8_t version = 2;  // the file ends with a digest of all this, unless it has version 1
     ClusterId cluster = 0;
     PerScope<std::optional<Reach>> scopes;
-    PerScope<std::optional<Reboot>> reboots;
     Disproof disproof;
 
-    void fields(auto& visit) { visit(version, cluster, scopes, reboots, disproof); }
+    void fields(auto& visit) {
+      auto reboots = retired<PerScope<std::optional<Reboot>>>();
+      visit(version, cluster, scopes, reboots, disproof);
+    }
     bool valid() const { return version == 1 || version == 2; }
   };
 

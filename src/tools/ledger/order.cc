@@ -320,7 +320,8 @@ Result<std::optional<Scope>> scope_of_list(const std::vector<std::string_view>& 
 
 // A field that a store has dropped would otherwise pass for a list that had nothing to say.
 Result<> check_fields_of_list(const Event& record) {
-  const int64_t version = record.version.value_or(record.unbroken_since_ns ? 2 : 1);
+  const bool looks_later = record.unbroken_since_ns || (record.reboot && !record.after.empty());
+  const int64_t version = record.version.value_or(looks_later ? 2 : 1);
   if (version < 1 || version > kListVersion)
     return fail("this list has version {}, and this spanclock reads only 1 to {}", version,
                 kListVersion);
