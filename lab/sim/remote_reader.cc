@@ -30,7 +30,7 @@ void RemoteReader::wake(uint32_t reason, uint32_t detail) {
     end();
   } else if (before_ && reason == kSilence && detail == waits_) {
     read_.on_silence(now(), outbox_);
-    follow_up(/*waits_anew=*/true);
+    follow_up();
   }
 }
 
@@ -40,31 +40,30 @@ void RemoteReader::start() {
   read_.set_scope(scopes_[++reads_ % scopes_.size()]);
   read_.start(random_(), now(), outbox_);
   world_.agenda.after(kTimeLimit, *this, kTimeout, reads_);
-  follow_up(/*waits_anew=*/true);
+  follow_up();
 }
 
 void RemoteReader::receive(const Packet& packet) {
   if (!before_) {
-    read_.on_late_packet(packet.bytes);
+    read_.on_late_packet(packet.bytes, now());
     return;
   }
   read_.on_packet(packet.bytes, now(), outbox_);
-  follow_up(/*waits_anew=*/!outbox_.empty());
+  follow_up();
 }
 
-void RemoteReader::follow_up(bool waits_anew) {
-  if (read_.result() || read_.lacks_scope()) {
-    end();
-    return;
-  }
+void RemoteReader::follow_up() {
   for (Outgoing& send : std::exchange(outbox_, {}))
     world_.network.send(host_, kPort, send.to, std::move(send.bytes));
-  if (waits_anew) world_.agenda.after(read_.patience(), *this, kSilence, ++waits_);
+  if (read_.result() || read_.lacks_scope()) {
+    end();
+  } else {
+    world_.agenda.after(std::max(read_.due() - now(), 0ns), *this, kSilence, ++waits_);
+  }
 }
 
 void RemoteReader::end() {
   const auto before = std::exchange(before_, std::nullopt);
-  outbox_.clear();
   const auto& got = read_.result();
   const bool answered = got && got->span.half_width() <= got->era.refuse;
   if (answered && before) {

@@ -26,7 +26,7 @@ class RemoteReader : public Actor {
   void wake(uint32_t reason, uint32_t detail) override;
   LocalTime now() const { return LocalTime{world_.now()}; }
   void start();
-  void follow_up(bool waits_anew);
+  void follow_up();
   void end();
 
   World& world_;

@@ -40,6 +40,11 @@ class Remote : public testing::Test {
     must(write_keys(folder / "host.keys", host_keys_of(keys, 1), Sync::none));
   }
 
+  void block_all_ports_seen() {
+    const std::lock_guard lock(mutex_);
+    blocked_ = ports_;
+  }
+
   size_t ports_seen() {
     const std::lock_guard lock(mutex_);
     return ports_.size();
@@ -66,6 +71,7 @@ class Remote : public testing::Test {
 
   void reply(size_t server, const Received& request) {
     ports_.insert(request.from.port);
+    if (blocked_.contains(request.from.port)) return;
     const ClusterTime now = true_time();
     const Instant instant{1, LocalTime{now.time_since_epoch()}};
     const Member& self = roster_->members[server];
@@ -89,6 +95,7 @@ class Remote : public testing::Test {
   ReceiveBuffer buffer_{8};
   std::mutex mutex_;
   std::set<uint16_t> ports_;
+  std::set<uint16_t> blocked_;
   Responder responder_{generate_keys()};
   std::jthread thread_;
 };
@@ -224,6 +231,52 @@ TEST_F(Remote, ReadsKeepTheirPortButAForkedChildTakesAnother) {
   EXPECT_EQ(status, 0);
   expect_truth(remote);
   EXPECT_EQ(ports_seen(), 2);
+}
+
+TEST_F(Remote, ADeadPortIsLeftByShortReadsAndWithinALongOne) {
+  const spanclk::RemoteClock remote(config);
+  expect_truth(remote);
+  block_all_ports_seen();
+  const size_t before = ports_seen();
+  EXPECT_TRUE(eventually([&] {
+    try {
+      remote.now(0ns);
+    } catch (const std::system_error& error) {
+      EXPECT_EQ(error.code(), SPANCLOCK_ERR_TIMEOUT);
+    }
+    std::this_thread::sleep_for(20ms);
+    return ports_seen() > before;
+  }));
+  const spanclk::RemoteClock patient(config);
+  expect_truth(patient);
+  block_all_ports_seen();
+  expect_truth(patient);
+}
+
+TEST_F(Remote, ACrowdRidesOutAnOutageOnAFewPorts) {
+  const spanclk::RemoteClock remote(config);
+  silent = 3;
+  std::vector<std::jthread> threads(100);
+  for (std::jthread& thread : threads) thread = std::jthread([&] { expect_truth(remote); });
+  std::this_thread::sleep_for(500ms);
+  const auto sockets = std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"),
+                                             [](const auto& entry) {
+                                               std::error_code closed;
+                                               return entry.is_socket(closed);
+                                             });
+  silent = 0;
+  EXPECT_LT(sockets, 30);
+}
+
+TEST_F(Remote, ItFollowsTheSeedsInItsFile) {
+  const AgentConfig sound = must(load_agent_config(config));
+  const UdpSocket dead = must(UdpSocket::open(Address::v4(0x7f000001, 0)));
+  AgentConfig outdated = sound;
+  outdated.seeds = {fmt::format("127.0.0.1:{}", dead.local().port)};
+  must(write_config(config, outdated, Sync::none));
+  const spanclk::RemoteClock remote(config);
+  must(write_config(config, sound, Sync::none));
+  expect_truth(remote);
 }
 
 // Such a seed may show that the others are strays, and its replies to earlier tries go to the

@@ -30,7 +30,7 @@ class Remote : public testing::Test {
       for (size_t n = 0; n < out.size() && !reader.result(); ++n) exchange(Outgoing{out[n]}, out);
       if (reader.result() || reader.lacks_scope()) break;
       out.clear();
-      time += reader.patience();
+      time += reader.due() - now();
       reader.on_silence(now(), out);
     }
     if (const auto& result = reader.result()) {
@@ -313,7 +313,7 @@ TEST_F(FarCluster, AReplyBetweenReadsExposesTheStrays) {
   time += 6s;
   read_briefly();
   ASSERT_TRUE(reader.result());
-  for (const Bytes& reply : replies) reader.on_late_packet(reply);
+  for (const Bytes& reply : replies) reader.on_late_packet(reply, now());
   cut_off = {2, 3, 4};
   EXPECT_FALSE(read());
   cut_off = {};
@@ -324,8 +324,7 @@ TEST_F(FarCluster, ShortReadsDoNotAddUpToItsSilence) {
   for (int n = 0; n < 10; ++n, time += 100ms) {
     read_briefly();
     EXPECT_FALSE(reader.result());
-    if (reader.leave_port()) replies.clear();
-    for (const Bytes& reply : std::exchange(replies, {})) reader.on_late_packet(reply);
+    for (const Bytes& reply : std::exchange(replies, {})) reader.on_late_packet(reply, now());
   }
 }
 
@@ -506,7 +505,7 @@ TEST_F(Remote, NorDoTheyIfOneIsSlowToAnswer) {
   for (size_t sent = 0; sent < out.size(); ++sent) exchange(Outgoing{out[sent]}, out);
   cut_off.erase(1);
   out.clear();
-  time += reader.patience();
+  time += reader.due() - now();
   reader.on_silence(now(), out);
   for (size_t sent = 0; sent < out.size(); ++sent) exchange(Outgoing{out[sent]}, out);
   EXPECT_FALSE(reader.result().value().unmasked);
@@ -529,7 +528,7 @@ TEST_F(Remote, ServersThatAnswerAfterEachReadHasEndedAreNotSilent) {
     cut_off = {};
     for (const Outgoing& request : std::exchange(out, {})) exchange(request, out);
     reader = ended;
-    for (const Bytes& reply : std::exchange(replies, {})) reader.on_late_packet(reply);
+    for (const Bytes& reply : std::exchange(replies, {})) reader.on_late_packet(reply, now());
   }
 }
 
@@ -570,17 +569,6 @@ TEST_F(Remote, ReadsThatEndBeforeAnyReplyIsDueKeepTheOtherSite) {
   EXPECT_EQ(silences, 0);
 }
 
-TEST_F(Remote, RareShortReadsLeaveADeadPort) {
-  roster = roster_of({{"a", 1}});
-  second_address = 1;
-  open("a", {0, 1});
-  ASSERT_TRUE(read());
-  time += 61s;
-  std::vector<Outgoing> lost;
-  reader.start(++entropy, now(), lost);
-  EXPECT_TRUE(reader.leave_port());
-}
-
 TEST_F(Remote, ASitesOnlyServerIsNotAskedDuringACanvass) {
   roster = roster_of({{"a", 1}, {"b", 1}, {"c", 1}});
   ASSERT_TRUE(read());
@@ -589,7 +577,7 @@ TEST_F(Remote, ASitesOnlyServerIsNotAskedDuringACanvass) {
   reader.start(++entropy, now(), out);
   for (size_t n = 0; n < out.size(); ++n) exchange(Outgoing{out[n]}, out);
   out.clear();
-  time += reader.patience();
+  time += reader.due() - now();
   reader.on_silence(now(), out);
   EXPECT_TRUE(out.empty());
 }
@@ -614,7 +602,7 @@ TEST_F(StaleSeed, WaitsAgainForServersWhoseRepliesCameBetweenReads) {
   ASSERT_TRUE(reader.result());
   cut_off = {};
   for (const Outgoing& request : std::exchange(out, {})) exchange(request, out);
-  for (const Bytes& reply : replies) reader.on_late_packet(reply);
+  for (const Bytes& reply : replies) reader.on_late_packet(reply, now());
   cut_off = {1, 2, 3};
   EXPECT_TRUE(read());
   EXPECT_GT(silences, 0);
@@ -710,15 +698,18 @@ TEST_F(Remote, ARegionThatHomeLacksIsSoughtAtOnce) {
   EXPECT_LE(silences, 1);
 }
 
-TEST_F(Remote, ACopyLagsOneThatHasHeardOfAChange) {
+TEST_F(Remote, WhatACopyHasHeardOfAChangeExposesStrays) {
   read();
-  const RemoteRead copy = reader;
+  RemoteRead original = reader;
   read();
-  EXPECT_FALSE(copy.lags(reader));
+  EXPECT_FALSE(reader.has_news());
   changes = {5, 5};
   read();
-  EXPECT_TRUE(copy.lags(reader));
-  EXPECT_FALSE(reader.lags(copy));
+  EXPECT_TRUE(reader.has_news());
+  original.overhear(replies.back(), now());
+  reader = original;
+  changes = {4, 4};
+  EXPECT_FALSE(read());
 }
 
 TEST_F(Remote, WithNoServersThereIsNoResult) {

@@ -28,8 +28,8 @@ __all__ = ["Clock", "Code", "Doubt", "Error", "FakeClock", "Id", "InvalidArgumen
 
 # A wait returns to Python this often, so that it can be interrupted.
 _SLICE_S = 0.05
-# So does a remote read, which begins anew in each slice, and takes over a second to reach its
-# longest patience.
+# So does a remote read. Only replies within one slice can end it, and the library takes as long to
+# blame a key's file.
 _REMOTE_SLICE_S = 3.0
 
 

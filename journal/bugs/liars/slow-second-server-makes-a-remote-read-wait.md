@@ -17,5 +17,5 @@ An unmasked site had two sound servers, and other sites were 80 ms away. With on
 **The fix caused two bugs,** which a new tester, a model, found. Both are timeouts, and both go if no vote is taken during a canvass.
 
 - A site's only server was cut off from its peers, and a third of reads with a timeout of 50 ms failed. Such a server is no longer asked during a canvass (`Remote.ASitesOnlyServerIsNotAskedDuringACanvass`).
-- **Open.** In an unmasked site of two whose second server is slow, a read takes 28 ms where it took 17. Counting the lone vote as the canvass ends left 30 of 40 reads failing, and was dropped.
-  The open case is `lone_vote_outwaits_its_canvass`.
+- In an unmasked site of two whose second server is slow, a read took 28 ms where it had taken 17. Counting the lone vote as the canvass ends left 30 of 40 reads failing, and was dropped.
+  The missing half was that each round voided the slow server's request. [With both](../../remote-handles-keep-their-progress.md), 0 of 40 fail in `lone_vote_outwaits_its_canvass`.

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "common/base/secrets.h"
+#include "library/reader/remote_ports.h"
 #include "platform/config/key_files.h"
 #include "platform/os/resolve.h"
 
@@ -100,11 +101,23 @@ Result<AgentConfig> config_from_environment() {
 
 }  // namespace
 
+FileEdition edition_of(const Path& file) {
+  struct stat status{};
+  if (stat(file.c_str(), &status) != 0) return {};
+  return {FileId::of(status), status.st_ctim.tv_sec, status.st_ctim.tv_nsec, status.st_size};
+}
+
 Result<RemoteSetup> RemoteSetup::load(const char* file) {
-  RemoteSetup setup;
-  setup.config =
-      TRY(file == nullptr && !variable("SPANCLOCK_SEEDS").empty() ? config_from_environment()
-                                                                  : config_from_file(file));
+  RemoteSetup setup{.resolved_at = remote_now()};
+  if (file == nullptr && !variable("SPANCLOCK_SEEDS").empty()) {
+    setup.config = TRY(config_from_environment());
+  } else {
+    std::error_code unnamed;  // which the load reports
+    setup.file = std::filesystem::absolute(file != nullptr ? file : kDefaultAgentConfig, unnamed);
+    setup.file_edition = edition_of(setup.file);
+    setup.config = TRY(config_from_file(file));
+  }
+  setup.keys_edition = edition_of(setup.config.keys);
   setup.keys =
       TRY(setup.config.keys.empty() ? keys_from_environment() : load_host_keys(setup.config.keys));
   auto [seeds, problems] = resolve_all(setup.config.seeds);

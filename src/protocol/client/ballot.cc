@@ -211,7 +211,8 @@ void Ballot::adopt(const HostReply& reply, const Directory& directory,
 
 void Ballot::cast(const Voter& voter, const HostReply& reply, LocalTime received,
                   Receipt& receipt) {
-  if (!trust_.admits_credit(edition(voter.who.site).credit(), !reading_)) {
+  // A remote read's vote takes no credit for a floor, and `result` sees to a lone one.
+  if (!reading_ && !trust_.admits_credit(edition(voter.who.site).credit())) {
     receipt.doubts_roster = std::exchange(receipt.usable, false);
     return;
   }

@@ -304,8 +304,7 @@ void Pool::stop_waiting() {
 
 void Pool::withdraw_requests(LocalTime now) {
   for (Source& source : sources_) {
-    if (source.pending && now - source.sent < waits_.patience())
-      source.asked = source.pending = false;
+    if (source.pending && now - source.sent < usual_wait()) source.asked = source.pending = false;
   }
 }
 

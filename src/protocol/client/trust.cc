@@ -374,8 +374,7 @@ bool Trust::takes_votes() const {
   const auto had_its_say = [](const Stranger& one) {
     return one.listed || one.answered || one.silent;
   };
-  return ready_ ||
-         (compared_ && vouched_ && canvassed_ && std::ranges::all_of(strangers_, had_its_say));
+  return ready_ || (compared_ && std::ranges::all_of(strangers_, had_its_say));
 }
 
 void Trust::abandon_canvass() {
@@ -389,9 +388,9 @@ void Trust::doubt_silences() {
   if (canvassing()) tries_ = 0;
 }
 
-bool Trust::admits_credit(const Declarations& credit, bool listens) {
-  if (credit.unmasked && listens ? !canvassed_ : credit.floor > 0ns && !vouched()) return false;
-  canvassed_ |= listens && vouched_;
+bool Trust::admits_credit(const Declarations& credit) {
+  if (credit.unmasked ? !canvassed_ : credit.floor > 0ns && !vouched()) return false;
+  canvassed_ |= vouched_;
   return true;
 }
 
@@ -402,16 +401,11 @@ void Trust::count_voucher(ServerId server) {
   for (Stranger& stranger : strangers_) stranger.canvassed = false;
 }
 
-void Trust::hear_late(HostReply reply, LocalTime since) {
-  Stranger* sender = sender_of(reply);
-  if (sender == nullptr) return;
-  yield_to(reply);
-  admit(reply, /*asked=*/0, since);
-  sender->silent = false;
-  sender->answered = true;
-  // Tries must not add up to a silence, over reads that are too short for the answers.
-  if (!ready_ && sender->canvassed) abandon_canvass();
-  check_ready();
+void Trust::await_seed(const Address& seed) {
+  std::erase_if(strangers_, [&](const Stranger& one) { return one.address() == seed; });
+  strangers_.push_back({{seed}});
+  tries_ = 0;
+  ready_ = false;
 }
 
 Trust::Stranger* Trust::sender_of(const HostReply& reply) {

@@ -114,6 +114,8 @@ class Trust {
   // contact.
   std::optional<Inquiry> ask_for_report(const Address& near, const Address& far, LocalTime now,
                                         Random& random);
+  // Holds time back until a new one has had its say.
+  void await_seed(const Address& seed);
   // Holds time back until they have all been asked again.
   void ask_seeds_again();
   // No server has offered it time, so its requests for directories are to list its seeds.
@@ -147,9 +149,6 @@ class Trust {
   void canvass(std::span<const Address> servers, size_t members = 0);
   // For a reader that has asked nobody for a while: a canvass waits for the silent again.
   void doubt_silences();
-  // Between reads, of which the last began at `since`. A reply of any age shows that its server is
-  // not silent, and counts for rules 1 to 3.
-  void hear_late(HostReply reply, LocalTime since);
 
   // Answers have caught the host's clocks at a fault, which may explain the beats that are on
   // trial.
@@ -243,9 +242,9 @@ class Trust {
                  LocalTime heard);
   // A directory gives this floor. If it has been lowered, it gets a trial of its own.
   void on_floor(const ListedFloor& listed);
-  // Rule 5. A reader that `listens` from now on will hear of any withdrawal, and asks no more. Any
-  // other may take one server's vote, but no result from it alone until `believes_one`.
-  bool admits_credit(const Declarations& credit, bool listens);
+  // Rule 5. An agent listens from now on, so it will hear of any withdrawal, and asks no more.
+  bool admits_credit(const Declarations& credit);
+  // A remote read may take one server's vote, but no result from it alone until this holds.
   bool believes_one() const { return canvassed_ && ready_; }
   void count_voucher(ServerId server);
   void check_ready();
