@@ -24,7 +24,7 @@ size_t most_connections(size_t shards) {
 
 void converse(shards::Lines& client, shards::Session session) {
   try {
-    while (true) client.send(session.answer(client.receive()));
+    while (true) client.send(session.answer(session.next_request(client)));
   } catch (const std::exception&) {  // the other end has gone
     session.settle();
   }

@@ -61,6 +61,13 @@ class Session {
     return std::string(kError) + error.what();
   }
 
+  // A reader that is paused must not keep accounts locked. Its read fails if the link has ended.
+  std::string next_request(Lines& peer) const {
+    return peer.receive([this, seconds = 0]() mutable {
+      if (!held_.empty() && ++seconds == kPatienceSeconds) throw std::runtime_error("no request");
+    });
+  }
+
   // After the connection has ended. The other account of a prepared transfer may have committed,
   // so this one stays locked until its coordinator gives the outcome.
   void settle() {
@@ -92,6 +99,7 @@ class Session {
   static constexpr const char* kError = "error: ";
   static constexpr const char* kTooNear = "too-near";
   static constexpr int kTriesWithoutLocks = 2;
+  static constexpr int kPatienceSeconds = 3;
 
   static std::string text(const Balance& balance) {
     return std::to_string(balance.entries) + ':' + std::to_string(balance.amount);
@@ -174,7 +182,11 @@ class Session {
   std::string receive(const Words& accounts) {
     std::string answers;
     for (const std::string& account : accounts) {
-      const std::string answer = link_to(account).receive(give_up_if_left_);
+      const std::string answer = link_to(account).receive([this, seconds = 0]() mutable {
+        give_up_if_left_();
+        // A shard that is paused still answers the kernel's probes.
+        if (++seconds == kPatienceSeconds) throw std::runtime_error("a shard gives no answer");
+      });
       if (answer.starts_with(kError)) throw std::runtime_error(shard_of(account) + ": " + answer);
       answers += ' ' + answer;
     }

@@ -126,7 +126,8 @@ Load read_load(const Table& table) {
           .zipf = table.number("zipf", 0, 100).value_or(0),
           .commit_wait = read_percent(table, "commit_wait_percent").value_or(0),
           .scopes = table.flag("scopes").value_or(false),
-          .remote_reads_per_s = table.number("remote_reads_per_s", 1e-3, 1e6).value_or(0)};
+          .remote_reads_per_s = table.number("remote_reads_per_s", 1e-3, 1e6).value_or(0),
+          .remote_timeout = table.duration("remote_timeout_ms", 1ms, 1e-3, 1e9).value_or(1s)};
 }
 
 std::shared_ptr<const Recording> read_trace(const Table& table, const std::vector<Site>& sites) {

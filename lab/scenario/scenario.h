@@ -71,6 +71,7 @@ struct Load {
   double commit_wait = 0;         // a share
   bool scopes = false;            // in every scope that a host has, not only in the cluster's
   double remote_reads_per_s = 0;  // of each host, not counting the time that they take (`sim`)
+  Duration remote_timeout = 1s;
 };
 
 // What the simulator assumes of the machines. `run` has the real ones instead.

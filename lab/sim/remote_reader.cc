@@ -1,11 +1,6 @@
 #include "sim/remote_reader.h"
 
 namespace sc::lab {
-namespace {
-
-constexpr Duration kTimeLimit = 1s;
-
-}  // namespace
 
 RemoteReader::RemoteReader(World& world, NodeId host,
                            const std::shared_ptr<const AgentSetup>& setup)
@@ -39,7 +34,7 @@ void RemoteReader::start() {
   read_.set_keys(setup_->keys);
   read_.set_scope(scopes_[++reads_ % scopes_.size()]);
   read_.start(random_(), now(), outbox_);
-  world_.agenda.after(kTimeLimit, *this, kTimeout, reads_);
+  world_.agenda.after(world_.scenario.load.remote_timeout, *this, kTimeout, reads_);
   follow_up();
 }
 

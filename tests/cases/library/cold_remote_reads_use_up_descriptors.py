@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 
-from world import LIB, World, verdict
+from world import LIB, World, until, verdict
 
 SECONDS = 10**9
 with World() as w:
@@ -21,7 +21,7 @@ with World() as w:
     w.start(*servers)
     w.host("h1", "a")
     w.healthy()
-    past = w.now("h1")[0]
+    past = until(lambda: w.now("h1"), 10, "the host has no time")[0]
     remote = ctypes.c_void_p()
     config = bytes(w.dir / "prod/hosts/a/agent.toml")
     if LIB.spanclock_remote_open(config, ctypes.byref(remote), None, ctypes.c_uint64(0)):

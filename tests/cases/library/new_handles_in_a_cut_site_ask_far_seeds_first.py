@@ -10,8 +10,10 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from net import LIB, Net, until, verdict
+from net import LIB, Net, raw, until, verdict
+from stalls import Stalls
 
+stalls = Stalls()
 with Net([3, 2, 2, 2, 2], hosts=[1, 0, 0, 0, 0], remote=False, drift=0.5) as net:
     net.start(*net.core, *net.hosts)
     net.admin("found", t=15)
@@ -29,13 +31,17 @@ with Net([3, 2, 2, 2, 2], hosts=[1, 0, 0, 0, 0], remote=False, drift=0.5) as net
 
     if sys.argv[1:] != ["control"]:
         net.cut(net.insite("a"))
+    start = raw()
     time.sleep(4)
     with ThreadPoolExecutor(5) as pool:
         took = sorted(pool.map(first_read, range(200)))
     over = sum(seconds > 1 for seconds in took)
+    if late := over > 3:
+        stalls.check_scene(start)
     verdict(
-        over > 3,
+        False,
         f"{over} of {len(took)} first reads took over 1 s, and the longest {took[-1]:.2f} s; the"
         f" median was {statistics.median(took):.3f} s; a host is"
         f" {net.width('ha1', 'site')} ms wide",
+        late=late,
     )

@@ -9,7 +9,9 @@ import sys
 from time import sleep
 
 from net import LIB, Net, raw, verdict
+from stalls import Stalls
 
+stalls = Stalls()
 control = sys.argv[1:] == ["control"]
 with Net([5, 2], hosts=2, remote=False) as n:
     n.up()
@@ -32,11 +34,13 @@ with Net([5, 2], hosts=2, remote=False) as n:
     n.kill("b1", "a1", "a4")
     sleep(3)
     stamp(lasting, 5)
-    failed = 0
+    failed, start = 0, raw()
     for _ in range(20):
         failed += stamp(lasting if control else handle(), 1)[0] != 0
         sleep(0.1)
     needed = sorted(stamp(lasting if control else handle(), 10)[1] for _ in range(5))[2]
+    if failed > 2:
+        stalls.check_scene(start)
     verdict(
         False,
         f"{failed} of 20 ids timed out after 1 s; with more patience one takes {needed:.2f} s",
