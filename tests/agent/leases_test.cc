@@ -335,6 +335,21 @@ TEST_F(Leases, AJumpBeforeTheLapseIsFoundAfterIt) {
   EXPECT_LT(hosts[0].agent.report().doubt_in(Scope::site).from, jumped);
 }
 
+TEST_F(Leases, EvenIfTheWallClockStepsAndTheAgentRestartsBetween) {
+  start_in_a_cut();
+  set_home_up(false);
+  hosts[0].offset += 15ms;
+  const ClusterTime jumped = truth(Scope::site);
+  run(12s);
+  hosts[0].wall_steps += 1ms;
+  run(1s);
+  restart(hosts[0]);
+  set_home_up(true);
+  run(3s);
+  EXPECT_EQ(total(&AgentCounts::jumps), 1);
+  EXPECT_LT(hosts[0].agent.report().doubt_in(Scope::site).from, jumped);
+}
+
 TEST_F(Leases, TheLeaseEndsSoonAfterTheHealAndNoSpanGrowsForIt) {
   start_in_a_cut();
   heal();

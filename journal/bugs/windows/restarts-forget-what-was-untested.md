@@ -13,6 +13,7 @@ Found by testers, models, in three forms. Each made `order` prove a false order.
 **Fix.** [One record](../../one-record-of-untested-reads.md) on the page has the untested reads. A new agent tests by its spans if the page has no others, and starts from the page's highest counter.
 
 **Found on the way.** A scope's first span could bound a jump from before it, and so give another scope's old reads too small a margin. Only a span that is as old as those reads does now.
+And a step of the wall clock after a lapse set the base span aside, and dropped the lapsed one.
 
 **Cost.** The page grows by 4 KiB.
 
