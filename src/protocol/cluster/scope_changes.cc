@@ -116,7 +116,8 @@ void give_up_voters(ScopeTable& table, const std::vector<ServerId>& down, Genera
   for (ScopeEntry& entry : table.entries) {
     VoterList left = entry.electorate.old.without(down);
     if (left.all().size() == entry.electorate.old.all().size()) continue;
-    if (!entry.unstruck && entry.electorate.old.is_quorum(left.all()))
+    // Release 0.6.0 takes no table with a field that it doesn't know.
+    if (table.upgraded && !entry.unstruck && entry.electorate.old.is_quorum(left.all()))
       entry.unstruck = FloorKeepers::of(entry.electorate);
     entry.electorate.old = std::move(left);
     if (!entry.electorate.joint()) entry.unstruck.reset();
