@@ -37,5 +37,8 @@ Between those two rows, 6 of 30,000 open handles took 1.05 to 1.53 s, when a can
 - A lost reader asks all its seeds and contacts in each round: up to about 30 requests, in at most a dozen rounds of its first second. Before, each thread asked for itself.
 - A reader that is away asks its own site once in each read, and not in every third.
 - A busy reader that rests on one server no longer waits for its silent seeds once a minute. It asks them in every read, and hears them however late they are. After an idle minute it waits as a new one does.
+- On a busy machine, one thread made 5,200 to 7,600 reads a second on loopback, against 6,600 to 8,900 before, in five runs each. The system calls of a read are the same. 500 threads made 18,000 to 21,000 against 20,000 to 26,000, on 65 sockets against 500.
 - The sockets ask for the kernel's stamps, which time the replies that waited between reads.
 - A handle with names for seeds starts a thread for each look-up while it gets no answer.
+
+The swarm now draws remote reads in a tenth of its seeds, with several rates and timeouts. With them in all of seeds 1 to 120, two seeds failed, as they also did without them, and no remote read was out of order.

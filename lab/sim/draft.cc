@@ -23,6 +23,8 @@ Shape::Regions draw_sites_of_regions(const Shape& shape, Dice& dice) {
   return {members[0], members[1]};
 }
 
+constexpr double kRemoteShare = 0.1;  // of the seeds, whose hosts also make remote reads
+
 std::string regions_text(const Shape& shape, const Shape::Regions& members) {
   std::vector<std::string> regions;
   for (size_t i = 0; i < members.size(); ++i) {
@@ -201,6 +203,11 @@ class Drafter {
     key("zipf", 1.1);
     key("commit_wait_percent", 5);
     key("scopes", dice_.chance(0.8));
+    if (Dice remote(random_for(seed_, "remote reads")); remote.chance(kRemoteShare)) {
+      key("remote_reads_per_s", remote.one_of({0.5, 2.0, 10.0}));
+      key("remote_timeout_ms",
+          std::ceil(2 * longest_trip_ms_) + remote.one_of({5, 150, 1000, 10'000}));
+    }
     table("[machines]");
     key("reply_us", dice_.one_of({0, 4}));
     key("control_us", dice_.one_of({0, 5, 30}));

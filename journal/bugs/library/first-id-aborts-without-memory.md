@@ -10,4 +10,6 @@ Found by the tester of clients, a model, before any release.
 
 **Left.** A process whose other plug-ins have used those 512 bytes up, and a build by clang for x86-64. There a thread's first read or id still allocates.
 
-**Test.** The case `first_id_aborts_without_memory`.
+Allocating the state ourselves, where that can fail, was considered and not built. Copies of every release in a process share it through a function that has no way to fail.
+
+**Tests.** The case `first_id_aborts_without_memory`. `first_id_aborts_without_spare_tls` is expected to fail.
