@@ -276,6 +276,7 @@ void World::answer(const Packet& request, Duration arrived) {
   service.own_scopes = service.roster->settings.feature_level == kOwnScopesLevel;
   service.wants_handback = server.wants_handback;
   service.challenges = server.challenges;
+  service.blind_spot = server.blind_spot;
   service.outage = server.outage;
   service.unheard = server.unheard;
   if (server.heard_within) service.heard_since = ticks - *server.heard_within;

@@ -26,6 +26,7 @@ struct FakeServer {
   size_t largest_request = kLargestReceived;  // that the path to it carries
   bool wants_handback = false;
   PerScope<Challenge> challenges;
+  std::optional<Duration> blind_spot;
   Outage outage;
   std::optional<std::vector<ServerId>> unheard;  // as in Service
   std::optional<Duration> heard_within = 0ns;    // the others have answered the steerer

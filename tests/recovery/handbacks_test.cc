@@ -67,6 +67,27 @@ class HandingBack : public testing::Test {
   uint32_t last_ip = 100;
 };
 
+TEST_F(HandingBack, TheBlindSpotIsTheErrorThatOtherSitesCannotShow) {
+  const auto blind_spot = [&] { return take(2s).value().blind_spot; };
+  const Duration drift = aged({}, 2s, 2s, kEra.rates()).half_width();
+  hosts_site = kSite;
+  add_hosts(5);
+  EXPECT_EQ(blind_spot(), std::nullopt) << "with one site, most hosts decide";
+
+  handbacks = {};
+  add_hosts(5);
+  hosts_site = 2;
+  add_hosts(5, 0ns, kEra, 30ms);
+  EXPECT_EQ(blind_spot(), 31ms + 2 * drift);
+
+  handbacks = {};
+  hosts_site = kSite;
+  add_hosts(5);
+  known.electorate.other_sites = {2};
+  known.scopes.cluster().span = Span{kTrue + 2s, kTrue + 2s}.padded(8ms);
+  EXPECT_EQ(blind_spot(), 9ms + drift) << "that site's servers have kept the time";
+}
+
 TEST_F(HandingBack, AMinorityOfWrongHostsIsOutvoted) {
   add_hosts(7, 1h);
   add_hosts(8);

@@ -22,15 +22,18 @@ struct KeptSpan {
   Duration hop{};
   // Servers that rebooted regain their width at once from its old basis.
   std::optional<Estimate> before_outage;
-  // A challenge doesn't show that a span is wrong, so this stays the host's vote, until news
-  // contradicts it or is as narrow in every scope, or the challenger has lost the time.
-  std::optional<Estimate> before_challenge;
-  std::optional<Leased> leased_before_challenge;  // likewise, in the vote on leased spans
-  std::array<LocalTime, 2> bettered{};            // when each edge last was
-  Estimate matched;                               // the last news that came close to both edges
-  uint8_t sliding_rounds = 0;                     // left, in which it slides toward the news
-  std::optional<Trail> trail;                     // that came with the last news
-  std::optional<HeldLease> lease;  // of `held`. The two spans from before are base spans
+  // The span that the host had before a challenge, or before servers contradicted it with a time
+  // that may come from a vote. Neither shows that it is wrong. So it stays the host's vote, until
+  // news is as narrow in every scope, and in order with it.
+  std::optional<Estimate> dissent;
+  std::optional<Leased> leased_dissent;  // likewise, of leased spans
+  bool contradicted = false;             // news has missed `dissent`, so reads hold both
+  bool lease_contradicted = false;       // the same of `leased_dissent`
+  std::array<LocalTime, 2> bettered{};   // when each edge last was
+  Estimate matched;                      // the last news that came close to both edges
+  uint8_t sliding_rounds = 0;            // left, in which it slides toward the news
+  std::optional<Trail> trail;            // that came with the last news
+  std::optional<HeldLease> lease;        // of `held`. The two spans from before are base spans
   // The last leased span, until news has come that could show it wrong. It narrows nothing.
   std::optional<Estimate> lapsed;
   ClusterTime lapsed_expiry;
@@ -51,14 +54,20 @@ struct KeptSpan {
   // When news last tested both edges, by bettering or matching them.
   LocalTime tested() const;
   std::optional<SpanTest> test() const;
-  // What a server is handed back, which is of the host's own site if `home`. A challenged span
+  // What a server is handed back, which is of the host's own site if `home`. A dissent
   // stands even before this scope has another, if the server can weigh it by the cluster's.
   const std::optional<Estimate>& vote(bool home, bool reads_cluster) const;
   // The same for leased spans, even if the last has lapsed.
   std::optional<Leased> leased_vote() const;
-  // What the spans that are held now say of the votes from before a challenge.
+  // What programs are given for `held` and `base()`: each widened to hold the dissent.
+  std::optional<Estimate> read(const Era& era) const;
+  std::optional<Estimate> read_base(const Era& era) const;
+  // What the spans that are held now say of the dissent.
   enum class Standing : uint8_t { needless, stands, refuted };
-  Standing review_challenged_votes(LocalTime now, const Era& era);
+  Standing review_dissent(LocalTime now, const Era& era);
+  // How far `news` lies from the dissent. Nothing if they overlap.
+  std::optional<Duration> missed_by(const std::optional<Estimate>& news, const Rates& rates) const;
+  void end_dissent();
   // The counter may have stood still for so long.
   void raise(Duration lost);
   // Before news is taken, which is from another site if `away`. `needed` is when a server last

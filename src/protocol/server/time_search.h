@@ -42,6 +42,9 @@ class TimeSearch {
   // that may still be readable. Servers pass this on, since their own spans then rest on that vote.
   std::optional<Duration> voted_ago(const TimeState& state, LocalTime now) const;
   void note_vote(LocalTime at) { voted_ = std::max(voted_, std::optional{at}); }
+  // As in Service. It shrinks as fast as the time may slew, and so as a host's dissent does.
+  std::optional<Duration> blind_spot(const TimeState& state, LocalTime now) const;
+  void note_blind_spot(std::optional<Duration> size, const TimeState& state, LocalTime at);
   PerScope<Challenge> challenges(LocalTime now) const;
   void on_pause(Duration length, LocalTime now) {
     handbacks_.on_pause(length, now);
@@ -67,6 +70,7 @@ class TimeSearch {
   PerScope<bool> parted_;  // until the span is healthy again
   bool answered_ = false;  // a vote of the hosts has given a span
   std::optional<LocalTime> voted_;
+  std::optional<std::pair<Duration, LocalTime>> blind_spot_;  // and when it was so large
   Handbacks handbacks_;
   LeaseVote lease_vote_;
   HostsAhead ahead_;
