@@ -28,6 +28,13 @@ def watch_for_disorder(count: Callable[[], int]) -> None:
     _checks_before_replay.append(lambda: f"{n} reads were out of order" if (n := count()) else "")
 
 
+def require_soundness() -> None:
+    """Ends the case as wrong if a process has crashed, or reads were out of order. An open case
+    calls this before its verdict, so that the failure that it is known for hides neither."""
+    if seen := [text for check in _checks_before_replay if (text := check())]:
+        verdict(True, "; ".join(seen))
+
+
 def verdict(broken: object, figure: object, late: object = False) -> NoReturn:
     """Prints the figure, and exits. `late` is for a width or a deadline that a stall of the machine
     could spoil, and `broken` for all else, such as reads out of order."""
