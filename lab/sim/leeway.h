@@ -38,6 +38,8 @@ class Leeway {
   void on_settings(const Settings& settings);  // of the newest frame
   void on_roster(const Roster& roster);        // that any server gives its hosts
   void on_new_era();                           // which owes the old one no width
+  // That era's time is so far ahead of this scope's that the scope must step forward.
+  void on_left_behind(SiteIndex at, Scope scope) { own_[at][scope].behind = true; }
   // At 0, and then every few milliseconds. `waiting`: `status` names a command, or counts down.
   void advance(RunTime now, bool waiting);
 
@@ -87,6 +89,7 @@ class Leeway {
     bool forgot = false;    // in this trouble, it went unsteered while servers stopped or changed
     Duration usual{};       // its half-width there, by the network
     bool outdated = false;  // the cluster has begun an era, of which it may have yet to hear
+    bool behind = false;    // it lags that era by over a lease
     bool newborn = false;   // it has heard, and so starts as narrow as at its founding
     bool lost = false;      // it may have no span to go on from, and so may refuse reads
     RunTime renewed_at{};   // by a roster or an era. Its wait begins no sooner
