@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/base/vectors.h"
+#include "protocol/sync/server_digest.h"
 
 namespace sc {
 namespace {
@@ -22,6 +23,8 @@ constexpr Duration kReportsAgeVaries = 50ms;
 constexpr Duration kFramesOutliveNoRecover = 2s;
 // More versions of the roster than can pass between two replies of one server.
 constexpr size_t kMostLayouts = 16;
+// A stray still gives its scopes after so many other servers of its site have been removed.
+constexpr int kMostLostServers = 3;
 
 // A clock that went back must not put anything off.
 bool passed(Duration length, LocalTime since, LocalTime now) {
@@ -61,17 +64,22 @@ HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) co
   HostReply rest{.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
   if (!reply.own_scopes || !memory_.own_scopes) return rest;
   const auto its = std::ranges::find(layouts_, reply.roster_version, &Layout::roster_version);
-  if (its == layouts_.end() || its->servers.site != memory_.home_servers.site) return rest;
+  if (its == layouts_.end()) return rest;
+  const ScopeServers& newest = memory_.home_servers;
+  const uint32_t lost = its->servers.site - newest.site;
+  if (!is_digest_of_others(lost, its->listed, reply.server, kMostLostServers)) return rest;
   if (!compared_ && reply.directory) {
     rest.directory = reply.directory;
     rest.directory->floor = 0ns;
     rest.directory->unmasked = false;
   }
-  if (asked != reply.server || listed_servers_ != memory_.home_servers.site) return rest;
+  if (asked != reply.server ||
+      (listed_servers_ != newest.site && listed_servers_ != its->servers.site))
+    return rest;
   rest.own_scopes = true;
   for (const Scope scope : {Scope::region, Scope::site}) {
     if (!reply.gives(scope) || (memory_.leases && !reply.times[scope].lease) ||
-        (scope == Scope::region && its->servers != memory_.home_servers))
+        (scope == Scope::region && its->servers.region - newest.region != lost))
       continue;
     rest.times[scope] = reply.times[scope];
     rest.times[scope].own_era = reply.era_of(scope);
@@ -96,7 +104,14 @@ void Trust::note_layout(const HostReply& reply) {
     if (layouts_.size() < kMostLayouts) layouts_.emplace_back();
     known = layouts_.end() - 1;
   }
-  if (reply.directory) *known = {reply.roster_version, reply.directory->home_servers};
+  if (const auto& directory = reply.directory) {
+    if (known->roster_version != reply.roster_version) *known = {reply.roster_version};
+    known->servers = directory->home_servers;
+    auto listed = mapped(directory->servers, &ListedServer::id);
+    uint32_t digest = 0;
+    for (const ServerId server : listed) digest += share_in_digest(server);
+    if (digest == known->servers.site) known->listed = std::move(listed);
+  }
   std::rotate(layouts_.begin(), known, known + 1);
 }
 

@@ -17,7 +17,7 @@
 //
 // Where scopes have leased spans or eras of their own, the first two rules go by scope. A stray
 // that a directory lists still gives its region's and its site's time, if its own roster gives that
-// scope the same servers as the newest that the host knows.
+// scope the same servers as the newest that the host knows, but for a few that have been removed.
 
 #include <optional>
 #include <span>
@@ -183,6 +183,7 @@ class Trust {
   struct Layout {
     uint64_t roster_version = 0;
     ScopeServers servers;
+    std::vector<ServerId> listed;  // of the host's site
   };
 
   struct AwaitedReport {

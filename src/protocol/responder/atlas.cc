@@ -6,6 +6,7 @@
 
 #include "common/base/random.h"
 #include "common/base/vectors.h"
+#include "protocol/sync/server_digest.h"
 
 namespace sc {
 namespace {
@@ -61,10 +62,10 @@ SeedReport Atlas::report_on(std::span<const SeedHash> seeds, SiteId hosts_site,
 }
 
 uint32_t Atlas::digest_of(const Site& site, bool only_anchors) {
-  uint64_t digest = 0;
+  uint32_t digest = 0;
   for (const Entry& entry : site.servers)
-    digest += entry.anchor || !only_anchors ? Random{entry.id}() : 0;
-  return static_cast<uint32_t>(digest);
+    digest += entry.anchor || !only_anchors ? share_in_digest(entry.id) : 0;
+  return digest;
 }
 
 ScopeServers Atlas::servers_of_scopes(SiteId home, ScopeId region) const {
