@@ -115,6 +115,26 @@ TEST_F(Table, RecoverStillWaitsForASlowHostThatHasLeftOrExpired) {
   }
 }
 
+TEST_F(Table, NamesTheLastHostThatFellSilentWhileItCouldRead) {
+  const auto hear = [&](const char* name, uint32_t ip, std::optional<Duration> width, Duration at) {
+    Sighting host = sighting(name, keys);
+    host.from = Address::v4(ip, 1);
+    host.half_width = width;
+    table.add(host, at);
+  };
+  const auto silent_at = [&](Duration now) {
+    table.measure(now);
+    return table.silent_reader() ? std::optional{table.silent_reader()->from} : std::nullopt;
+  };
+  hear("first", 1, 1ms, 0s);
+  hear("second", 2, 1ms, 1s);
+  hear("too wide", 3, std::nullopt, 2s);
+  EXPECT_FALSE(silent_at(3s));
+  EXPECT_EQ(silent_at(1min), Address::v4(2, 1));
+  hear("second", 2, std::nullopt, 1min);
+  EXPECT_EQ(silent_at(2min), Address::v4(1, 1));
+}
+
 TEST_F(Table, TenThousandHostsReplacedEachHourCauseNoTroubleAndTakeNoMoreMemory) {
   constexpr int kEachHour = 10'000;
   constexpr int kEachMinute = kEachHour / 60 + 1;

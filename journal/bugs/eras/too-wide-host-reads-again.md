@@ -1,6 +1,6 @@
 # A host that counted as rebooted read again
 
-Found by a tester of the time core, a model. **The reader can't be fixed.** What the operator vouches for is corrected.
+Found by a tester of the time core, a model. **The reader can't be fixed.** What the operator vouches for is corrected, and servers that have heard the host [now refuse](#the-servers-refuse-in-071).
 
 One host's agent was stopped. Every wall clock stepped an hour ahead, the host refused as too wide, and the operator ran
 `recover --no-host-survived`, as the manual allowed. The clocks then stepped back, and that host read in the ended era.
@@ -55,3 +55,16 @@ In run 3 the program finds what it does in run 1, and the servers hear what they
 We also looked again for a trace that the kernel keeps for a process that starts later. The vDSO's count of lines rises at a step, but also at each tick, and an idle kernel skips ticks. Timers end with their last descriptor.
 
 So the operator's look is the only evidence, and the manual uses it. The runbook of 0.6.0 already said that a host with a stopped agent has survived. By that, the word in run 3 is false, which the assumptions exclude.
+
+## The servers refuse, in 0.7.1
+
+A tester, a model, pointed out that run 2 promises too much: the plain word need not begin an era at once. It proposed that a server which ran through a forward step not count the step toward the wait.
+We didn't build that. `status` would then advise `--not-before`, which ends in the same read, and every true word after a step would wait 18 minutes.
+
+**Rule: servers that had frames refuse the word while their list of hosts has one that fell silent with a readable span,** for as long as that span can last. That is the second rule of the last table, with one option for all such hosts: [`--silent-hosts-down`](../recover/recover-forgets-a-host-that-it-has-just-heard.md).
+
+**Cost.** Such servers take the word no sooner than 6 s into an outage, when a card is overdue. A host that left or went to other servers in the last 17 minutes makes it need the option.
+
+**What is left.** Servers that have restarted know no such host. The word is then false by the runbook: `assumptions/unheard_host_reads_again`.
+
+**Tests.** The case of this name, and `Table.NamesTheLastHostThatFellSilent*`.

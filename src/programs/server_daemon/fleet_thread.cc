@@ -77,6 +77,7 @@ void FleetThread::run() {
     }
     if (const Duration start = reach(steady_now()); start >= next_measure) {
       table_.measure(start);
+      silent_reader_.put(table_.silent_reader());
       // Cards that come meanwhile may be dropped, so a large table is measured less often.
       next_measure = start + std::max(kMeasurePeriod, 20 * (steady_now() - start));
     }

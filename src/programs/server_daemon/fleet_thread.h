@@ -42,11 +42,12 @@ class FleetThread {
 
   Inlet& inlet(size_t index) { return inlets_[index]; }
 
-  // These three are for the control thread.
+  // These four are for the control thread.
   // False if the packet doesn't claim to be for this thread.
   bool take(const Received& packet);
   void set_keys(const std::shared_ptr<const ServerKeys>& keys) { keys_.put(keys); }
   Duration slowest_poll() const { return slowest_poll_; }
+  const std::optional<SilentReader>& silent_reader() { return silent_reader_.get(); }
 
  private:
   struct Request {
@@ -65,6 +66,7 @@ class FleetThread {
   BoundedQueue<Request, 256> requests_;
   Latest<std::shared_ptr<const ServerKeys>> keys_;
   std::atomic<Duration> slowest_poll_;
+  Latest<std::optional<SilentReader>> silent_reader_;
   std::atomic<bool> stopping_ = false;
 
   // The thread's own.

@@ -37,6 +37,8 @@ std::optional<Watch> OutageMonitor::watch() const {
   Watch watch = watcher_->watch(now_, instant);
   watch.keeps_time = own_time.readable;
   watch.had_frames = had_frames_;
+  // A process that began in this outage has heard no more than its watch has.
+  if (had_frames_ && !watch.once_read) watch.once_read = silent_reader;
   return watch;
 }
 

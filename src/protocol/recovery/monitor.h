@@ -40,6 +40,8 @@ class OutageMonitor {
   Instant instant;  // of the present event
   Duration wall{};  // since the Unix epoch
   OwnTimeNews own_time;
+  // By the list of hosts, which has those that fell silent before the frames stopped.
+  std::optional<Address> silent_reader;
   ClockSample clocks;           // the server passes it around, and empties it after an outage
   uint32_t seconds_to_era = 0;  // by the steerer's account; 0: not known
 

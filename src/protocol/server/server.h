@@ -7,6 +7,7 @@
 
 #include "protocol/quorum/quorum.h"
 #include "protocol/server/now.h"
+#include "protocol/sync/card.h"
 #include "protocol/sync/service.h"
 
 namespace sc {
@@ -38,6 +39,7 @@ class Server {
   // The responders' count so far.
   void set_old_key_reads(uint64_t count);
   void set_slowest_poll(Duration poll);
+  void set_silent_reader(const std::optional<SilentReader>& host);
   void set_knows_wall_rate(bool knows);  // only for its status
   void set_keys(const ServerKeys& keys);
   void set_seeds(std::vector<Address> seeds);

@@ -69,6 +69,12 @@ struct HostCard {
   }
 };
 
+// A host whose last card showed a readable span, and whose next is overdue.
+struct SilentReader {
+  Address from;
+  Duration silent_for{};  // at least
+};
+
 // A card with the facts of the request that carried it.
 struct Sighting {
   HostCard card;

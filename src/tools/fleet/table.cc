@@ -263,16 +263,21 @@ void HostTable::measure(Duration now) {
 
   std::map<SiteId, std::vector<uint32_t>> widths;
   slowest_poll_ = slowest_expired_poll_;
+  silent_reader_.reset();
   uint64_t missing = 0;
   FleetRates rates;
   for (const auto& [id, entry] : hosts_) {
     const Sighting& last = entry.last;
     slowest_poll_ = std::max<Duration>(slowest_poll_, last.card.poll_ms * 1ms);
+    const Duration silence = silence_of(entry, now);
+    if (last.half_width && (last.card.leaving || overdue(last.card, silence)) &&
+        (!silent_reader_ || silence < silent_reader_->silent_for))
+      silent_reader_ = {last.from, silence};
     if (last.card.leaving) continue;
     // A host with none to spare sends its cards here without a break.
     if (last.card.missed != 0 && now - entry.heard <= kCardPeriod + last.card.poll_ms * 1ms)
       missing = id;
-    if (silent(last.card, silence_of(entry, now))) continue;
+    if (silent(last.card, silence)) continue;
     add_rate(last.rate, rates);
     if (!last.half_width || overdue(last.card, now - entry.heard)) continue;
     const Duration width = std::clamp<Duration>(*last.half_width, 0s, 1h);

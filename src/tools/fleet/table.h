@@ -51,6 +51,8 @@ class HostTable {
   // It falls only as it is measured. `recover` waits for so slow a host to ask again. So hosts that
   // are silent, have left or have expired count too, since they may still read.
   Duration slowest_poll() const { return slowest_poll_; }
+  // The last to fall silent, as of the last measuring. It too may still read.
+  const std::optional<SilentReader>& silent_reader() const { return silent_reader_; }
 
  private:
   // One start of an agent.
@@ -108,6 +110,7 @@ class HostTable {
   size_t sorted_ids_ = 0;
   std::optional<Duration> turned_away_;
   Spreads spreads_;  // with all sites, in the order of their ids
+  std::optional<SilentReader> silent_reader_;
   Duration slowest_poll_{};
   Duration slowest_expired_poll_{};
   Duration expiry_ = kLargestDuration;
