@@ -1,9 +1,10 @@
-"""Right: a host that starts hears any seed that could expose a stray before it takes time (docs/internals/hosts.md), so
-it is in order with the cluster's hosts (B1).
-Trigger: fourteen of seventeen servers are removed. They and g1, which stays a member and only votes,
-start from old disks in a cut, beside three hosts that missed the change. g1 then reaches the cluster
-and no longer the strays. At once five hosts start that reach g1 and the strays. In the control they
-start 15 s later. `takeover_ms` is 5,000 to widen the window; at the default it showed in one run of two."""
+"""Right: a host that starts hears any seed that could expose a stray before it takes time
+(docs/internals/hosts.md), so it is in order with the cluster's hosts (B1).
+Trigger: fourteen of seventeen servers are removed. They and g1, which stays a member and only
+votes, start from old disks in a cut, beside three hosts that missed the change. g1 then reaches the
+cluster and no longer the strays. At once five hosts start that reach g1 and the strays. In the
+control they start 15 s later. `takeover_ms` is 5,000 to widen the window; at the default it showed
+in one run of two."""
 
 import sys
 from time import monotonic, sleep
@@ -12,8 +13,8 @@ from net import MS, Net, until, verdict
 
 FLAGS = ["--takeover-ms=5000", "--frame-ms=200"]
 MISSED, NEW, SOUND = ["ha1", "ha2", "ha3"], ["ha4", "ha5", "ha6", "ha7", "ha8"], "hh1"
-with Net([2, 2, 2, 2, 3, 3, 1, 2], hosts=[8, 0, 0, 0, 0, 0, 0, 1], flags=FLAGS, remote=False, burst=0,
-         drift=0, ppm=400, unmask=False) as w:
+with Net([2, 2, 2, 2, 3, 3, 1, 2], hosts=[8, 0, 0, 0, 0, 0, 0, 1], flags=FLAGS, remote=False,
+         burst=0, drift=0, ppm=400, unmask=False) as w:
     removed, kept = w.core[:14], ["h1", "h2"]
     for name in w.num:
         w.rate(name, -90 if w.site[name] == "h" else 90)
@@ -56,5 +57,5 @@ with Net([2, 2, 2, 2, 3, 3, 1, 2], hosts=[8, 0, 0, 0, 0, 0, 0, 1], flags=FLAGS, 
             if first and second and first[0] > second[1]:
                 wrong, worst, last = wrong | {host}, max(worst, first[0] - second[1]), monotonic()
         sleep(0.02)
-    verdict(wrong, f"in {pairs} pairs, {len(wrong)} of {len(NEW)} new hosts are out of order, by up to"
-            f" {worst / MS:.1f} ms, and for {last - began:.0f} s")
+    verdict(wrong, f"in {pairs} pairs, {len(wrong)} of {len(NEW)} new hosts are out of order,"
+            f" by up to {worst / MS:.1f} ms, and for {last - began:.0f} s")
