@@ -6,6 +6,7 @@ import time
 import net
 
 HOUR = 3600 * 10**9
+SCOPES = "cluster", "site"
 
 
 def too_wide(w: net.Net, host: str, scope: str) -> bool:
@@ -29,14 +30,14 @@ def judge_a_host_with_no_agent(servers_reboot: bool, switched_off: bool) -> None
             w.jump(node, wall=HOUR)
         net.until(lambda: "no-host-survived" in str(w.status().get("waits")), 20, "no call for it")
         net.until(
-            lambda: all(too_wide(w, host, scope) for host in w.hosts for scope in ("cluster", "site")),
+            lambda: all(too_wide(w, host, scope) for host in w.hosts for scope in SCOPES),
             5,
             "some host is not too wide",
         )
         word = ["recover", "--no-host-survived", "--yes", *["--silent-hosts-down"] * switched_off]
         if not net.until(lambda: w.admin(*word, t=20) == 0, 30):
             named = not switched_off and "--silent-hosts-down" in w.said
-            net.verdict(not named, f"the word is refused: {w.said.splitlines()[0]}")
+            net.verdict(not named, f"the word is refused: {' '.join(w.said.split())}")
         net.until(lambda: w.now("ha1"), 10, "no new era")
         for node in w.servers + w.hosts:
             w.jump(node, wall=-HOUR)

@@ -38,7 +38,7 @@ def judge_two_copies(damaged: bool, has_checksum: bool) -> None:
         for name in COPIES:
             w.host(name, "a")
             until(lambda: w.now(name), 30, "no time")
-            files += until(lambda: set(folder.glob("*.reach")) - set(files), 20, "nothing is stored")
+            files += until(lambda: set(folder.glob("*.reach")) - set(files), 20, "no file")
         for name in SOUND:
             w.host(name, "a")
         until(lambda: all(map(w.now, SOUND)), 30, "no time")
@@ -61,4 +61,4 @@ def judge_two_copies(damaged: bool, has_checksum: bool) -> None:
             span = until(lambda: w.now("h1"), 20)
         lead = (span[0] - time.time_ns()) / 10**9 if span else 0
         verdict(not span or lead > 60,
-                f"the new era is {lead:.0f} s ahead of every wall clock" if span else "no era began")
+                f"the new era is {lead:.0f} s ahead of every clock" if span else "no era began")
