@@ -12,3 +12,7 @@ If there will be no more, that refusal protects nobody. If one comes and sources
 
 **Decision.** Nothing changes. The quotations agree with chrony, and would bear a change out, but they are not the source. Whoever can open `bipm.org/en/cgpm-2026/resolution-5` should check that date.
 If it holds, a list that is valid on 20 May 2027 never expires. Until then a newer tzdata, or `leap_list = "none"`, avoids the refusal, and `status` warns a month ahead.
+
+**Looked at again for 0.7.1, with the same decision.** The resolution still could not be read. The tz project's repository, as of 31 December 2026, says in `tz-link.html` that the conference resolved to discontinue leap seconds, but gives no date.
+Its list still expires on 28 June 2027. An expired list is unknown evidence: a server sees the same from sources that smear a leap second and from sources that have none, since a smear's 12 ppm is far within an oscillator's bound.
+So the refusal stays, as a known issue with the open case `expired_leap_list_refuses_utc`. Order and cluster time are not affected.

@@ -130,6 +130,16 @@ TEST_F(Formats, QuotesHideNoRowBesideANoteOfTwoLines) {
     EXPECT_THAT(outcome_of(start + "b,1,2," + note + ",fx\n"), HasSubstr("look like rows")) << note;
 }
 
+TEST_F(Formats, BesideRealDatesOnlyADateBeginsARowInANote) {
+  const std::string span = "1800000000000000005,1800000000000000006,";
+  const std::string start = "earliest_ns,latest_ns,id,note,desk\n" + span + "a,\"as agreed\n";
+  EXPECT_EQ(outcome_of(start + "100,200,\n0,0,\nby phone\",fx\n" +
+                       "1800000000000000007,1800000000000000008,b,,fx\n"),
+            "1/0/0");
+  EXPECT_THAT(outcome_of(start + "by phone,fx\n" + span + "b,pipes\nof 5\",fx\n"),
+              HasSubstr("look like rows"));
+}
+
 TEST_F(Formats, QuotesHideNoRows) {
   for (const std::string_view rows : {
            "1,ok,50,60\n2,\"cut sho,70,80\n3,ok,10,20\n4,pipe 5\",90,99\n",

@@ -18,3 +18,5 @@ Nor can the old key go on working for it, since a machine that is left out on pu
 | wait for as long as each address has ever paused between reads | Not built. It would catch a job that runs every minute, but a machine that has read once has shown no pause. |
 
 **Test.** `tests/cases/keys/retire_cuts_off_rare_remote_reader.py`, which is expected to fail.
+
+Another model tried to refute this for 0.7.1, and failed. Whatever lets the machine renew its key by the old one does the same for a machine that is left out on purpose.

@@ -157,7 +157,10 @@ std::string parts_text(const HostState& state) {
 std::string scopes_text(const HostStates& states) {
   std::vector<Row> rows{{"SCOPE", "KIND", "HALF-WIDTH"}};
   for (const HostState& state : states) {
-    rows.push_back({state.scope_name, name_of(state.scope),
+    // Each row begins with what `--scope` takes.
+    const std::string name =
+        state.scope == Scope::site ? fmt::format("site ({})", state.scope_name) : state.scope_name;
+    rows.push_back({name, name_of(state.scope),
                     state.span ? duration_text(state.span->half_width()) : "REFUSED"});
     if (state.lease_left()) rows.back().back() += ", leased";
   }

@@ -49,6 +49,11 @@ bool is_stamp(std::string_view cell) {
   return (!cell.empty() && cell.find_first_not_of("+-0123456789") == kNone) || time_of_id(cell);
 }
 
+// As every stamp is, but a fake clock's.
+bool is_date(std::string_view cell) {
+  return is_stamp(cell) && trimmed(cell).size() >= kMostDigits;
+}
+
 bool is_missing(std::string_view cell) {
   cell = trimmed(cell);
   return cell.empty() || cell == kNullOfCopy || cell == "NULL";
@@ -241,11 +246,14 @@ uint32_t CsvRecord::take(std::string_view& text, char separator) {
 Result<> CsvRecord::check_shape(const CsvHeader& header) const {
   // In a file without quoting, two rows' quotes may pair up and swallow all between them.
   if (lines_ > 1) {
+    // Beside a real date, a small number alone is no stamp, but part of the cell's text.
+    const size_t stamp = header.stamp_columns.front();
+    const auto fits = stamp < cells_.size() && is_date(cells_[stamp]) ? is_date : is_stamp;
     int rows = 0;
     for (std::string_view rest = text_; !rest.empty();) {
       const std::string_view line = take_line(rest);
       // Only the last line can hold the record's own later stamps.
-      const bool begins_row = !rest.empty() && looks_like_row(line, header);
+      const bool begins_row = !rest.empty() && looks_like_row(line, header, fits);
       rows += begins_row || looks_like_whole_row(line, header) ? 1 : 0;
     }
     if (rows > 1)
