@@ -228,12 +228,6 @@ Outage::Cause Election::outage() const {
   return leader_ ? leader_->followers().stall().cause : last_leader_.outage;
 }
 
-ServerId Election::recent_transferee() const {
-  return context_->now < last_leader_.heard_until + context_->timing().longest_round_trip()
-             ? last_leader_.transferee
-             : 0;
-}
-
 ServerId Election::known_steerer() const { return steerer() != 0 ? steerer() : reported_steerer_; }
 
 }  // namespace sc::quorum
