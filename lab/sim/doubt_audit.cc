@@ -110,8 +110,8 @@ std::optional<std::string> DoubtAudit::conclude(const std::vector<WindowCheck::W
   for (const auto& [scope, read, time] : misread_) {
     const auto judged = as_judged(scope, read);
     if (!judged || spans_touch(*judged, time)) continue;
-    const auto said = fmt::format("a list proves a false order: by {:.3f} ms in the {} scope",
-                                  gap_in_ms(*judged, time), name_of(scope));
+    auto said = fmt::format("a list proves a false order: by {:.3f} ms in the {} scope",
+                            gap_in_ms(*judged, time), name_of(scope));
     misread_.clear();
     return said;
   }

@@ -223,6 +223,20 @@ TEST_F(Margins, ANewAgentIsGivenTheSpansThatThePageHasLost) {
   EXPECT_EQ(untested.value().expiries[Scope::site], kNoon + kLease);
 }
 
+TEST_F(Margins, OtherScopesTestTheLastReadsOfOneThatTheHostHasLeft) {
+  poll(3);
+  jumped += 2ms;
+  wait(1s);
+  const std::vector<Read> before = reads;
+  times[Scope::site].id = 0;
+  replace(Scope::site, std::nullopt);
+  note();
+  poll(3, {Scope::cluster});
+  reads = before;
+  expect_that_margins_mend_the_reads();
+  EXPECT_GE(lists.book(Scope::site).state().tested, kNoon + 1600ms);
+}
+
 using Gaps = Margins;
 
 TEST_F(Gaps, AWindowReachesTheHighestReadOfEachScopeWhateverTheAgentMakesOfTheJump) {

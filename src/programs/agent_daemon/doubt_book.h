@@ -39,6 +39,8 @@ class DoubtBook {
   bool can_be_tested_by(const Slot& slot, ScopeId id, ClusterTime unbroken_since) const;
   // None can, so they get a window that ends at the next span.
   void begin_gap() { state_.gap = !begins_anew(); }
+  // Other scopes' answers may still test them, but no later span of this kind, whatever its id.
+  void leave_scope() { state_.id = 0; }
   // They may be wrong, so the latest window ends no sooner than the highest.
   void doubt_reads() { state_.highest_wrong = state_.highest_read; }
   // The host may have made reads that it no longer knows of.

@@ -50,9 +50,10 @@ bool shows_own_scopes(const PageContents& left, const HostMemory& memory) {
          });
 }
 
-void take_terms(const SlotTerms& terms, HeldTime& time) {
-  time.lease = terms.lease;
-  if (terms.unbroken_since != kNotKnownUnbroken) time.unbroken_since = terms.unbroken_since;
+void take_terms(const std::optional<SlotTerms>& terms, HeldTime& time) {
+  if (!terms) return;
+  time.lease = terms->lease;
+  if (terms->unbroken_since != kNotKnownUnbroken) time.unbroken_since = terms->unbroken_since;
 }
 
 // An agent of 0.7.0 or before kept no such notes, so only its slots and the spans that it had set
@@ -84,6 +85,14 @@ ListNotes notes_of_older_agent(const PageContents& left, const AgentReport& repo
         report.reboots[scope].value_or(reboot_before({*since, *since}, era))};
   }
   return notes;
+}
+
+ListNotes list_notes_of(const PageContents& left, const AgentReport& report, ClusterId cluster,
+                        uint64_t boot) {
+  // A page that outlived a reboot may have lost its last writes.
+  if (left.slot.baseline.reading.markers.boot != boot) return {};
+  if (left.list_notes.empty()) return notes_of_older_agent(left, report);
+  return ListNotes::in(left.list_notes, cluster).value_or(ListNotes{});
 }
 
 // Only the cluster's list comes from another site's page.
@@ -170,17 +179,12 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
     if (slot.era.id == 0 || (slot.era != left.slot.era && !memory.own_scopes)) continue;
     // A slot that has lost its terms may be leased.
     if (!left.terms[scope] && memory.leases && scope != Scope::cluster) continue;
-    if (const auto& terms = left.terms[scope]) take_terms(*terms, time);
+    take_terms(left.terms[scope], time);
     if (slot.era != left.slot.era) inheritance.published.own_eras[scope] = slot.era;
     time.estimate = slot.estimate;
     inheritance.slots[scope] = left.slots[scope];
   }
-  ListNotes notes = left.list_notes.empty()
-                        ? notes_of_older_agent(left, report)
-                        : ListNotes::in(left.list_notes, cluster).value_or(ListNotes{});
-  // A page that outlived a reboot may have lost its last writes.
-  if (left.slot.baseline.reading.markers.boot != boot) notes = {};
-  inherit_lists(left, notes, same_scopes, inheritance);
+  inherit_lists(left, list_notes_of(left, report, cluster, boot), same_scopes, inheritance);
   return inheritance;
 }
 

@@ -100,10 +100,9 @@ bool Lists::note(const Published& published, const PerScope<SlotChain>& chains,
     return published.times[scope].unbroken_since.value_or(ClusterTime{});
   };
   for (const Scope scope : kScopes) {
-    const DoubtBook& book = books_[scope];
-    const bool left =
-        knows_scopes && id_in(scope) != book.state().id && margins_.tested_span(scope);
-    if (left || !book.can_be_tested_by(chains[scope].slot().slot, id_in(scope), resumed_in(scope)))
+    DoubtBook& book = books_[scope];
+    if (knows_scopes && id_in(scope) != book.state().id) book.leave_scope();
+    if (!book.can_be_tested_by(chains[scope].slot().slot, id_in(scope), resumed_in(scope)))
       begin_gap(scope);
   }
   const bool changed = margins_.note(chains, report);

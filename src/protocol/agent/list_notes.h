@@ -19,7 +19,7 @@ namespace sc {
 struct ListState {
   static constexpr size_t kMostReboots = 16;
 
-  ScopeId id = 0;                             // of the last reads; 0: there have been none
+  ScopeId id = 0;                             // of the last reads; 0: the host is not in it
   uint64_t era = 0;                           // likewise
   std::optional<ClusterTime> complete_since;  // as in DoubtList, but also during a gap
   std::optional<ClusterTime> tested;          // the reads before this; absent before the first
@@ -86,7 +86,8 @@ struct ListNotes {
   // Nothing, unless these bytes are that cluster's notes.
   static std::optional<ListNotes> in(ByteView bytes, ClusterId cluster) {
     auto notes = decode<ListNotes>(bytes);
-    return notes && notes->cluster == cluster ? std::optional{std::move(*notes)} : std::nullopt;
+    if (notes && notes->cluster != cluster) notes.reset();
+    return notes;
   }
   bool operator==(const ListNotes&) const = default;
   void fields(auto& visit) { visit(cluster, lists, oscillator, spans, later()); }

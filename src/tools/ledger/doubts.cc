@@ -229,16 +229,8 @@ std::optional<Stamp> Doubts::listed_spans(const Host& known, bool commit_stamp, 
     kept.origin[scope] = stamp.origin[scope];
     Edges& judged = kept.spans[scope] = span;
     // The serial order of commit stamps is that of their values, however wrong those are.
-    if (!commit_stamp) {
-      // Whatever was read before the list's first span was read before that span's end.
-      if (begins != nullptr) judged.latest = std::max(span.latest, begins->time.latest);
-      for (const auto& earliest : {list.before_reboot(span, 0),
-                                   known.shared.before_reboot(span, furthest_apart(listed_in))}) {
-        if (!earliest) continue;
-        judged.earliest = std::min(judged.earliest, *earliest);
-        kept.trust = Trust::backdated;
-      }
-    }
+    if (!commit_stamp && known.allow_for_reboots(listed_in, begins, judged))
+      kept.trust = Trust::backdated;
     if (const auto touched = hull(all_listed ? known.named_windows[scope] : list.windows, read)) {
       judged = {std::min(judged.earliest, touched->earliest),
                 std::max(judged.latest, touched->latest)};
@@ -249,6 +241,16 @@ std::optional<Stamp> Doubts::listed_spans(const Host& known, bool commit_stamp, 
   }
   kept.lost_a_span = kept.origin != stamp.origin;
   return kept;
+}
+
+bool Doubts::Host::allow_for_reboots(Scope scope, const Reboot* begins, Edges& span) const {
+  const Edges read = span;
+  // Whatever was read before the list's first span was read before that span's end.
+  if (begins != nullptr) span.latest = std::max(read.latest, begins->time.latest);
+  for (const auto& earliest :
+       {own[scope].before_reboot(read, 0), shared.before_reboot(read, furthest_apart(scope))})
+    span.earliest = std::min(span.earliest, earliest.value_or(INT64_MAX));
+  return span != read;
 }
 
 void Doubts::Host::note_in_gap(const Stamp& stamp) const {

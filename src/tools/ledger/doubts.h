@@ -108,6 +108,8 @@ class Doubts {
     mutable std::mutex mutex;  // guards the next, while events are widened
     mutable std::optional<Stamp> first_in_gap;
 
+    // True if it has widened the span. The list `begins` within it, unless that is null.
+    bool allow_for_reboots(Scope scope, const Reboot* begins, Edges& span) const;
     void note_in_gap(const Stamp& stamp) const;
   };
   struct LessInAnyCase {
