@@ -42,3 +42,5 @@ Between those two rows, 6 of 30,000 open handles took 1.05 to 1.53 s, when a can
 - A handle with names for seeds starts a thread for each look-up while it gets no answer.
 
 The swarm now draws remote reads in a tenth of its seeds, with several rates and timeouts. With them in all of seeds 1 to 120, two seeds failed, as they also did without them, and no remote read was out of order.
+
+On a starved machine, 12 of 200 new handles in a cut-off site took up to 1.44 s. One cause was found by reading, and shown by `Remote.AServersShortStallDoesNotMakeANewReaderAwaitAReport`: a queue of 2 ms at a server passed for a crowd, so the reader waited up to a second for a report on its seeds. Only a server's pace now makes a remote read do that.

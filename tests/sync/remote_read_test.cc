@@ -712,6 +712,17 @@ TEST_F(Remote, WhatACopyHasHeardOfAChangeExposesStrays) {
   EXPECT_FALSE(read());
 }
 
+TEST_F(Remote, AServersShortStallDoesNotMakeANewReaderAwaitAReport) {
+  queued = 3ms;
+  alter = [](Service& service) {
+    service.unheard.emplace();
+    service.heard_since = kNow.ticks - 2s;
+  };
+  open("a", {0, 1, 2, 3});
+  EXPECT_TRUE(read());
+  EXPECT_EQ(silences, 0);
+}
+
 TEST_F(Remote, WithNoServersThereIsNoResult) {
   down = {0, 1, 2, 3};
   EXPECT_FALSE(read());

@@ -175,8 +175,9 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
 
 // Asking the seeds is quicker than a later report, and a program waits for a remote read.
 size_t Ballot::most_seeds_to_ask(const HostReply& reply) const {
-  if (reply.pace_us > 0 || Duration{reply.queued_ns} > kQueueOfACrowd) return 0;
-  return reading_ ? kMostSeedHashes : kSeedsOfASite;
+  if (reply.pace_us > 0) return 0;
+  if (reading_) return kMostSeedHashes;
+  return Duration{reply.queued_ns} > kQueueOfACrowd ? 0 : kSeedsOfASite;
 }
 
 void Ballot::adopt(const HostReply& reply, const Directory& directory,
