@@ -57,6 +57,8 @@ TEST_F(Closing, FloorsThatAreNotWholeBoundNothing) {
   old.count.named = kNow + 30s;
   EXPECT_GT(left(), 30s + kLease);
   EXPECT_LT(left(), 31s + kLease);
+  old.count.counted_when_named = kLease + 1s;
+  EXPECT_LT(left(), 31s);
 }
 
 TEST_F(Closing, AWordStandsInForDisksButNotForFramesThatVotersRemember) {
