@@ -24,7 +24,7 @@ with Net([3, 3, 3], hosts=[0, 0, 1], burst=2, remote=False, drift=0.1) as net:
     net.up()
     until(lambda: net.width("hc1", "site") < 1, 20, "the site has no time at first")
     net.cut(net.insite("c"), both=control)
-    until(lambda: net.status().get("steerer", "c")[0] != "c", 10, "no steerer outside")
+    until(lambda: (net.status().get("steerer") or "c")[0] != "c", 10, "no steerer outside")
     sleep(2)
     for tries in range(1, 21):
         net.off("c2")
