@@ -9,7 +9,9 @@ from net import Net, until, verdict
 def play(new_before: str, new_after: str) -> None:
     """The sites with these letters run the new server before the power cut, and after it."""
     old = os.environ["RELEASE_0_7_0"] + "/build/bin/spanclock-server"
-    with Net([3, 3, 3], hosts=[1, 1, 1], ppm=1000, refuse_ms=40, burst=2, remote=False, drift=0.1) as net:
+    with Net(
+        [3, 3, 3], hosts=[1, 1, 1], ppm=1000, refuse_ms=40, burst=2, remote=False, drift=0.1
+    ) as net:
         new = net.argv["a1"][0]
 
         def install(sites: str) -> None:
@@ -34,6 +36,6 @@ def play(new_before: str, new_after: str) -> None:
             print(wait["why"], wait["remedy"], sep="; ")
         verdict(
             refusing or net.finish()["order"],
-            f"{time.monotonic() - began:.0f} s into the new era, steered by {status.get('steerer')},"
-            f" these sites refuse: {refusing}",
+            f"{time.monotonic() - began:.0f} s into the new era,"
+            f" steered by {status.get('steerer')}, these sites refuse: {refusing}",
         )
