@@ -146,6 +146,20 @@ TEST_F(Responding, AChallengeFitsTheFullestReplyAndEndsWithTheSpanThatEarnedIt) 
   EXPECT_FALSE(challenged(5, 1ms));
 }
 
+TEST_F(Responding, AnAgentOfRelease060IsChallengedOnlyUntilItHasGivenItsSpanUp) {
+  service.wants_handback = true;
+  service.challenges.cluster() = {{kClusterScope, service.era, {kNow.ticks, {kNoon, kNoon}}}, {4}};
+  const HandedTime vote{kClusterScope, {kNoon + 1ms, kNoon + 2ms}};
+  const auto challenged = [&](uint64_t nonce, Span reads) {
+    const HostRequest request{
+        .nonce = nonce, .host = 4, .era = service.era, .times = {{vote}}, .present = {{reads}}};
+    return ask(request).challenged;
+  };
+  EXPECT_TRUE(challenged(1, vote.span));
+  EXPECT_FALSE(challenged(1, vote.span.padded(5ms)));
+  EXPECT_TRUE(challenged(2, vote.span.padded(5ms))) << "later agents ignore a repeat themselves";
+}
+
 TEST_F(Responding, PassesHandbacksUpOnlyWhenWanted) {
   const HostRequest request{.host = 4,
                             .era = service.era,
