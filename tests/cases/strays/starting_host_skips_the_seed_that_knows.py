@@ -18,6 +18,8 @@ with Net([2, 2, 2, 2, 3, 3, 1, 2], hosts=[8, 0, 0, 0, 0, 0, 0, 1], flags=FLAGS, 
     removed, kept = w.core[:14], ["h1", "h2"]
     for name in w.num:
         w.rate(name, -90 if w.site[name] == "h" else 90)
+    w.start(*w.core, *w.hosts)
+    w.admin("found", t=60)  # servers listen for longer with such a takeover time
     w.up()
     w.finish()
     w.off(*NEW)
