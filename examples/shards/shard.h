@@ -90,7 +90,7 @@ class Shard {
 
   // The second phase of one across regions. It can't be refused, and so waits out any refusal of
   // the clock. The message's journey hides some or all of this wait.
-  Balance commit_global(Locked& account, int64_t amount, spanclk::Time time) {
+  Balance commit_global(Locked& account, int64_t amount, spanclk::Time time) const {
     wait_until_past(time);
     return account.add(amount, true, time);
   }

@@ -75,6 +75,15 @@ struct RemoteReader::Process {
     if (process != nullptr && process->calls == 0) delete process;
   }
 
+  void send(std::vector<Outgoing>& out) {
+    const auto unheard_since = session.read.unheard_since();
+    why_unanswered =
+        keys_error != SPANCLOCK_OK && unheard_since ? keys_error : SPANCLOCK_ERR_TIMEOUT;
+    if (out.empty()) return;
+    if (unheard_since) ports.change_if_due(*unheard_since, remote_now());
+    ports.send(std::exchange(out, {}));
+  }
+
   Batch* next_to_read() {
     const auto found = std::ranges::find_if(batches, [](const Batch& one) { return !one.outcome; });
     return found != batches.end() ? &*found : nullptr;
@@ -253,11 +262,11 @@ RemoteReader::Outcome RemoteReader::share_a_read(Process& process, const std::st
     if (!process.driven && process.next_to_read() == &*batch) {
       drives = process.driven = true;
       held.unlock();
-      std::optional<Outcome> outcome = drive(process, *batch, deadline);
+      const std::optional<Outcome> outcome = drive(process, *batch, deadline);
       process.allows_side_reads = false;
       publish(process.session);
       held.lock();
-      batch->outcome = std::move(outcome);
+      batch->outcome = outcome;
       drives = process.driven = false;
       process.changed.notify_all();
     } else {
@@ -303,6 +312,36 @@ bool RemoteReader::follow_setup(Process& process, LocalTime now) {
   return true;
 }
 
+void RemoteReader::start(Process& process, Batch& batch, std::vector<Outgoing>& out) {
+  RemoteRead& read = process.session.read;
+  std::vector<Bytes> overheard;
+  {
+    const std::scoped_lock held(process.mutex);
+    batch.closed = true;
+    overheard = std::exchange(process.overheard, {});
+  }
+  for (const Bytes& packet : overheard) read.overhear(packet, remote_now());
+  catch_up(process);
+  read.set_scope(batch.scope);
+  read.start(random_u64(), remote_now(), out);
+  batch.started = true;
+  process.allows_side_reads = std::exchange(process.was_prompt, false) && overheard.empty();
+  process.is_prompt = true;
+}
+
+// The read has been driven since `began`. An error ends it.
+int RemoteReader::on_silence(Process& process, LocalTime began, LocalTime now,
+                             std::vector<Outgoing>& out) {
+  RemoteRead& read = process.session.read;
+  process.is_prompt = process.allows_side_reads = false;
+  if (!follow_setup(process, now)) return SPANCLOCK_ERR_OTHER_CLUSTER;
+  if (process.keys_error != SPANCLOCK_OK &&
+      now - std::max(read.unheard_since().value_or(now), began) >= kLastKeysPatience)
+    return process.keys_error;
+  read.on_silence(now, out);
+  return SPANCLOCK_OK;
+}
+
 // Gives nothing if the read has yet to end, so that another call of the batch may go on with it.
 std::optional<RemoteReader::Outcome> RemoteReader::drive(Process& process, Batch& batch,
                                                          const Deadline& deadline) {
@@ -314,42 +353,17 @@ std::optional<RemoteReader::Outcome> RemoteReader::drive(Process& process, Batch
   if (!follow_setup(process, began)) return tl::unexpected(SPANCLOCK_ERR_OTHER_CLUSTER);
 
   std::vector<Outgoing> out;
-  if (!batch.started) {
-    std::vector<Bytes> overheard;
-    {
-      const std::scoped_lock held(process.mutex);
-      batch.closed = true;
-      overheard = std::exchange(process.overheard, {});
-    }
-    for (const Bytes& packet : overheard) read.overhear(packet, began);
-    catch_up(process);
-    read.set_scope(batch.scope);
-    read.start(random_u64(), remote_now(), out);
-    batch.started = true;
-    process.allows_side_reads = std::exchange(process.was_prompt, false) && overheard.empty();
-    process.is_prompt = true;
-  }
+  if (!batch.started) start(process, batch, out);
   for (;;) {
-    const auto unheard_since = read.unheard_since();
-    const bool blames_keys = process.keys_error != SPANCLOCK_OK && unheard_since;
-    process.why_unanswered = blames_keys ? process.keys_error : SPANCLOCK_ERR_TIMEOUT;
-    if (!out.empty()) {
-      if (unheard_since) ports.change_if_due(*unheard_since, remote_now());
-      ports.send(std::exchange(out, {}));
-    }
+    process.send(out);
     const Duration left = deadline.left();
     ports.wait(std::min(left, read.due() - remote_now()));
     const LocalTime now = remote_now();
     ports.drain([&](ByteView packet, LocalTime arrived) { read.on_packet(packet, arrived, out); });
     const bool silence = !read.result() && out.empty() && now >= read.due();
-    if (silence || read.has_news()) process.is_prompt = process.allows_side_reads = false;
-    if (silence) {
-      if (!follow_setup(process, now)) return tl::unexpected(SPANCLOCK_ERR_OTHER_CLUSTER);
-      if (blames_keys && process.keys_error != SPANCLOCK_OK &&
-          now - std::max(*unheard_since, began) >= kLastKeysPatience)
-        return tl::unexpected(process.keys_error);
-      read.on_silence(now, out);
-    }
+    if (read.has_news()) process.is_prompt = process.allows_side_reads = false;
+    const int error = silence ? on_silence(process, began, now, out) : SPANCLOCK_OK;
+    if (error != SPANCLOCK_OK) return tl::unexpected(error);
     if (left <= 0ns) read.give_up(now);
     if (read.result() || read.lacks_scope()) break;
     if (left <= 0ns || (silence && process.yield_to_another_scope(batch))) {

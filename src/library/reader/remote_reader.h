@@ -53,6 +53,8 @@ class RemoteReader {
                                        const Deadline& deadline);
   Outcome share_a_read(Process& process, const std::string& scope, const Deadline& deadline);
   std::optional<Outcome> drive(Process& process, Batch& batch, const Deadline& deadline);
+  void start(Process& process, Batch& batch, std::vector<Outgoing>& out);
+  int on_silence(Process& process, LocalTime began, LocalTime now, std::vector<Outgoing>& out);
   void catch_up(Process& process);
   bool follow_setup(Process& process, LocalTime now);
   void publish(const Session& session);

@@ -38,8 +38,9 @@ std::optional<std::string> from_base64(const std::string& text) {
 std::string unescaped(std::string text) {
   for (size_t at = 0; (at = text.find('\\', at)) != std::string::npos && at + 1 < text.size();
        ++at) {
-    const char letter = text[at + 1];
-    text.replace(at, 2, 1, letter == 'n' ? '\n' : letter == 'r' ? '\r' : letter);
+    text.erase(at, 1);
+    if (text[at] == 'n') text[at] = '\n';
+    if (text[at] == 'r') text[at] = '\r';
   }
   return text;
 }
