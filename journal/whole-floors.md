@@ -42,3 +42,6 @@ A change of voters now voids floors only if it ends without a quorum of whole on
 `spec/floors.pml` holds in up to 3.5 million states, and finds seven planted faults. Two changes together with a lost disk didn't finish in 100 s, and were left out.
 
 One function, `footing_of`, now names what a round builds on. It was split off first, and left the simulator's digests of 209 runs as they were.
+
+`tests/sim/lost_floors_test.cc` draws lost disks around such an era. With every floor taken for whole, four of its eight seeds go back by 78 s.
+Its first version healed the cut before the era began, so the site's right wall clocks dated that, and the planted bug passed.
