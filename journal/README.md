@@ -31,6 +31,6 @@ none](two-sources-or-none.md) and [what broke as it grew](bottlenecks-in-order.m
 | simulation | [sites in parallel](sites-in-parallel.md), [where the time goes](where-the-time-goes.md), [the oracle](the-oracle.md), [what the swarm found](what-the-swarm-found.md), [sorting the wide seeds](sorting-the-wide-seeds.md), [the swarm of 0.7.0](the-swarm-of-0.7.0.md), [judging base pins](judging-base-pins.md), [leeway](leeway.md), [a plain judge](a-plain-judge.md), [the old excuses](the-old-excuses.md), [recorded delays](recorded-delays.md), [drawing accidents](drawing-accidents.md), [planted bugs](planted-bugs.md), [a judge that counts every host](a-judge-that-counts-every-host.md), [half-broken networks](partial-faults.md), [the swarm under that judge](the-swarm-under-the-new-judge.md), [aiming the swarm](aiming-the-swarm.md), [checking changed tests](checking-the-changed-tests.md), [the swarm's last percent](the-swarms-last-percent.md) |
 | real processes | [faults without root](faults-without-root.md), [checks that failed now and then](checks-that-failed-now-and-then.md), [20,000 processes](twenty-thousand-processes.md), [a million hosts](a-million-hosts.md), [the lab's own delays](the-labs-own-delays.md), [delays at the endpoints](delays-at-the-endpoints.md), [separate machines](separate-machines.md), [what the large swarms found](what-the-large-swarms-found.md), [the audit](an-independent-audit.md), [CI on two cores](ci-on-two-cores.md), [CI by ctest](ci-scheduled-by-ctest.md), [CI in two lanes](ci-in-two-lanes.md), [unity builds](unity-builds.md) |
 | what can't be fixed | [exposures that stay](exposures-that-stay.md), [what no server can tell](what-no-server-can-tell.md), [what clients can't tell](what-clients-cannot-tell.md), [what a database can't tell](what-a-database-cannot-tell.md), [refuting those arguments](refuting-the-arguments.md) |
-| the code | [the tree](the-tree.md), [a quorum that is only Raft](a-quorum-that-is-only-raft.md), [where the manual contradicted itself](where-the-manual-contradicted-itself.md), [a manual for newcomers](a-manual-for-newcomers.md), [what the fixes of 0.4.0 cost](what-the-fixes-cost.md), [its last check](the-last-check.md), for 0.5.0 [the record](the-record-of-0.5.0.md), [the changed tests](checking-the-changed-tests-for-0.5.0.md), [the measurements](measuring-the-release.md) and [what is left](what-0.5.0-leaves-open.md), for 0.6.0 [the known bugs of 0.5.0](the-known-bugs-of-0.5.0.md), [a third site for the region](a-third-site-for-the-region.md), [the changed tests](checking-the-changed-tests-for-0.6.0.md) and [the costs](what-the-fixes-for-0.6.0-cost.md), for 0.7.0 [the record](the-record-of-0.7.0.md), [the measurements](measuring-0.7.0.md), [the changed tests](checking-the-changed-tests-for-0.7.0.md), [leads that nobody has followed](unfollowed-leads.md), [internals in detail](internals-in-detail.md) |
+| the code | [the tree](the-tree.md), [a quorum that is only Raft](a-quorum-that-is-only-raft.md), [where the manual contradicted itself](where-the-manual-contradicted-itself.md), [a manual for newcomers](a-manual-for-newcomers.md), [what the fixes of 0.4.0 cost](what-the-fixes-cost.md), [its last check](the-last-check.md), for 0.5.0 [the record](the-record-of-0.5.0.md), [the changed tests](checking-the-changed-tests-for-0.5.0.md), [the measurements](measuring-the-release.md) and [what is left](what-0.5.0-leaves-open.md), for 0.6.0 [the known bugs of 0.5.0](the-known-bugs-of-0.5.0.md), [a third site for the region](a-third-site-for-the-region.md), [the changed tests](checking-the-changed-tests-for-0.6.0.md) and [the costs](what-the-fixes-for-0.6.0-cost.md), for 0.7.0 [the record](the-record-of-0.7.0.md), [the measurements](measuring-0.7.0.md), [the changed tests](checking-the-changed-tests-for-0.7.0.md), [those of 0.7.1](checking-the-changed-tests-for-0.7.1.md), [leads that nobody has followed](unfollowed-leads.md), [internals in detail](internals-in-detail.md) |
 | baselines | [the first working version](first-working.md), [other clocks](other-clocks.md), [a second look at them](peers-again.md), [past runs](past-runs.md) |
 | replaced by three anchors | [outvoting a server](outvoting-a-server.md), [slip](slip.md), [narrowing one site](narrowing-one-site.md) and [its patch](narrowing-one-site.anchor-twice.patch) |
