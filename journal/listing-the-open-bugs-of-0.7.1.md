@@ -9,6 +9,7 @@ No fix was tried for these, beyond the testers' own trial patches. The causes an
 
 | case | cause | a rule to try |
 | --- | --- | --- |
+| `json_add_leaves_no_record`, a loss | A command notes the roster from before its change. Only the look for its text notes the new one, and `--json` skips that. | A command notes its own change, from the steerer's answer, before it exits 0. |
 | `check_passes_before_removed_voters_hand_over` | Queued changes hold back the table of scopes, and until it is saved no scope says that it is changing. | A scope is changing whenever its voters differ from what the roster asks for. |
 | `busy_administrators_keep_a_new_region_unsteered` | Each queued request puts that table off by another 500 ms. | The table gets its turn after a bounded wait. |
 | `runbooks_replacement_ends_a_sites_scope` | `member remove` warns only once the change is saved. | Refuse a removal that ends a scope which hosts read, as `wait-to-stop` does. |
@@ -35,12 +36,13 @@ No fix was tried for these, beyond the testers' own trial patches. The causes an
 | `patch_turns_a_goodbye_into_silence` | A server that missed a goodbye keeps the host. | A census passes goodbyes on. |
 
 A script's complaint is its last line, so a known width could have hidden a crash or a wrong read that was printed above it. The cases that record reads now call `require_soundness` first.
-The bounds are generous, mostly twice what was seen, since CI plays these beside hundreds of others.
+The bounds are generous, often twice what was seen or more, since CI plays these beside hundreds of others.
 
 ## What has no case
 
 - **Passing delays ratchet the pace.** The script needs 600 agents and quiet cores. Six scenarios with the same spells, with 600 or 2,000 hosts, were never paced in the simulator, and we don't know why.
 - **Hosts leave a sound site for its equal.** The script raised its servers' priority. On three shared cores, most cases beside it and its like set no scene. At ordinary priority its control failed too, with 28% of requests going to other sites. So no case raises its priority, and this one stays out.
+- **A new host beside strays of many reboots.** That it stays with them follows from reading. In a script, strays rebooted five times and took six changes after each, and a new host heard them first. Once it reached the cluster it was in order with the cluster's hosts, in two runs of two. So the page lists it as suspected.
 
 ## Seeds that hid a bug
 

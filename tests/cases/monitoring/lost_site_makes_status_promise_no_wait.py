@@ -3,6 +3,7 @@ nothing fails", usually within 10% (docs/deployment.md). A lost site makes no li
 Trigger: Chicago, 16 ms from two sites that are 1 ms apart, loses power for 60 s. Those two sites'
 oscillators differ by 100 ppm, and all are within their bound. In the control Chicago runs on."""
 
+import json
 import re
 import sys
 import time
@@ -21,7 +22,11 @@ with Net([3, 3, 3], hosts=0, rtt_ms=16, remote=False, drift=0) as net:
     time.sleep(5)
 
     def figures():
-        links = until(lambda: net.status().get("links"), 10, "no status")
+        links = until(
+            lambda: json.loads(net.cli("status", "--json").stdout or "{}").get("links"),
+            10,
+            "no status",
+        )
         far = [link["least_half_width_ns"] / 1e6 for link in links if "c" in link["between"]]
         lines = re.findall(r"(?m)^(?:geography|commit wait) .*", net.cli("status").stdout)
         return min(far, default=float("inf")), lines
