@@ -35,6 +35,9 @@ class Session {
   void accept_loss();
   // As `run`, but an error stops the command.
   ClusterView achieve(Goal goal);
+  // Achieves a change of the roster, and notes it, so that later commands know servers that lack it
+  // for strays. Gives the view from before the change.
+  ClusterView change(Goal goal);
   void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
   bool timed_out() const { return std::chrono::steady_clock::now() >= deadline_; }
 

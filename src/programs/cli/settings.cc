@@ -148,7 +148,7 @@ void run_settings_set(const SettingsOptions& options) {
   });
   or_stop(check_floors(wanted.settings, raised));
   warn_of_unknown(edit.sites, wanted);
-  wanted = edited(session.achieve(EditSettings{edit.apply}).roster);
+  wanted = edited(session.change(EditSettings{edit.apply}).roster);
   show(wanted.settings, options.json);
   if (wanted.settings.feature_level > view.roster.settings.feature_level)
     note("The feature level can't be lowered again.");
