@@ -1,6 +1,6 @@
 # Checking the changed tests for 0.7.1
 
-A model that wrote none of the code or tests read every test, judge, planted bug, benchmark limit and promise that was changed or deleted since 0.7.0 (84bd8348).
+A model that wrote none of the code or tests read every test, judge, planted bug, benchmark limit and promise that was changed or deleted from 0.7.0 (84bd8348) up to 57a729f4.
 It built and ran nothing, so each verdict is by reading. Where a file only gained tests, it has no row.
 
 ## Weaker, and not justified
@@ -11,7 +11,7 @@ The worst comes first.
 | --- | --- | --- |
 | `name_a_time` in `lab/sim/simulation.cc`: the simulated operator names a time whenever `status` asks for one. | The call counts as needed after any one lost disk, or any node that is killed for good, even a host. For a region that node may be anywhere. No new era is required. The accepted cost is narrower: voters' disks that are lost across a new era. So a scope with a quorum that never comes back by itself can pass. | Count only the scope's voters, and only if too few have kept their disks. Require a new era too. Plant a scope that asks after one lost disk. |
 | `follow_scopes` there skips "reads refused beside narrow servers" while the scope reports a wait (434c44c5). | This rests on the product's own word, for any wait of any length. During an outage's leeway no other check sees such a refusal. Neither the commit nor [its entry](bugs/scopes/judge-misreads-lapsed-leases.md) names it. | Skip it only where the judge itself has found the scope behind, and for one resume. |
-| `step_by_zero_ends_the_era` passed, and is now open. | [Its proof is incomplete](#the-step-by-zero). Its pattern also lets all of the last four forms fail. `settings_far_apart_cost_nothing` reorders the form of a starting chronyd, `0 -1000000 t36`, so nothing holds that form. | Try the ticks' phase. Meanwhile end the pattern after the forms that must fail. |
+| `step_by_zero_ends_the_era` passed, and is now open. | [Its proof is incomplete](#the-step-by-zero). Its pattern now lists five failing forms of six, and one is a starting chronyd's, `0 -1000000 t36`. So that ordinary event costs the time again. `settings_far_apart_cost_nothing` passes with that form reordered. | Try the ticks' phase, and the excuse that servers have for a shared step. |
 | The fake servers of `tests/agent` give a report on seeds whose age is zero, and `Site` now has them give one. | A real report is about two heartbeats old. So the older tests of cold starts and crowds keep their limits by a report that no server can give. With 100 ms, [a fifth fewer hosts of a rush read in 3 s](dating-the-report-on-seeds.md), and no test holds that figure. | Make 100 ms the default, and record each limit that then has to move. |
 | `--not-before` overrules two hosts' files that are over an hour ahead of every clock, and such files date no era. Two rows of `Decide.FollowsTheTable` moved from 23 h to 100 min. | A word now overrules evidence on hand. That is needed for files of the old form, which may be copies of a damaged one. The decision treats a file with a sound checksum the same. | Keep the old rule and the old rows for files whose checksums hold. |
 
@@ -37,6 +37,7 @@ The worst comes first.
 | `AFrameFitsThePayloadWhileEveryScopeIsBorn` leaves out `since_gap` and `dated_at`. | Right, since a gap ends all births and a birth clears the date. But no test now sizes the fullest frame after a gap, and a frame that is too large ends the steerer. Add that form. |
 | The page takes 20 KiB in place of 16 (L33, and two tests of the daemon). | A change of format, which the changelog names. The tests leave the same room as before. |
 | `check_prose.py` ignores the targets of links. | Harmless. |
+| Two new open cases were loosened after their first landing. `short_takeover_leaves_a_far_region_unsteered` may grow by 20 ms in place of 5. `dashboard_has_no_figure_in_the_worst_outages` may now pass, or show any digit. | Neither existed in 0.7.0. But the first bound no longer shows whether the region passes 5 ms. |
 | 8% of the seeds above 700 draw only jumps of hosts. | No pinned seed changes. A run of fresh seeds has 8% fewer of the older kinds. |
 
 ## As strict, or stricter
