@@ -18,6 +18,8 @@ constexpr int kJitterOver = 16;
 constexpr int kFirstSamples = 20;
 // A change for which no one site is at fault is distance after so long.
 constexpr Duration kLasting = 10min;
+// The round trip of two anchors that have never measured their link.
+constexpr Duration kNoLink = kLargestDuration;
 
 using Sites = std::map<SiteId, std::vector<const Candidate*>>;
 using Trips = std::vector<std::vector<Duration>>;
@@ -26,7 +28,7 @@ using Trips = std::vector<std::vector<Duration>>;
 // would blame two sites for the loss of a third that linked them.
 Trips direct_trips(const Group& group, const Evidence& evidence) {
   const std::vector<Report>& reports = evidence.reports();
-  Trips trips(reports.size(), std::vector(reports.size(), kLargestDuration));
+  Trips trips(reports.size(), std::vector(reports.size(), kNoLink));
   for (const Candidate& one : group) {
     for (const Link& link : one.report->links) {
       const auto peer = evidence.report_on(link.peer);
@@ -114,7 +116,9 @@ void UsualTrip::add(Duration trip, bool fits, ClusterTime now) {
   const bool shorter = samples_ == 0 ? fits : trip < mean_ - tolerance;
   longer_ = samples_ == 0 ? !fits : trip - tolerance > mean_;
   if (shorter || longer_) {
-    if ((shorter && samples_ < kFirstSamples) || now - *usual_at_ > kLasting) begin_anew(trip, now);
+    // No trip is longer than a missing link's, so that must not stay the usual one.
+    const bool unknown = samples_ < kFirstSamples || mean_ == kNoLink;
+    if ((shorter && unknown) || now - *usual_at_ > kLasting) begin_anew(trip, now);
     return;
   }
   // A link that has got worse only ages, so it can't pass for jitter.
