@@ -371,6 +371,17 @@ TEST_F(Crowd, KeepsItsMarkThoughAFewHostsSayThatTheirHopsAreTiny) {
   }
 }
 
+TEST_F(Crowd, PaysNothingBackForTheEarlyRoundsOfAFault) {
+  const auto report = [&](int count, Duration hop, Duration gap) {
+    HostRequest request{.host = 1, .aim_ns = packed_aim(hop)};
+    request.attendance = {.waited_us = static_cast<uint32_t>(gap / kRequestsPerPeriod / 1us)};
+    for (int n = 0; n < count; ++n) timetable.on_request(request, local);
+  };
+  report(200, 4ms, kPoll / 8);
+  report(40, 300us, kPoll);
+  EXPECT_NEAR(timetable.mark() / 1us, 300, 20);
+}
+
 TEST_F(Crowd, IsPacedByTheCapacityOfOtherServersUntilItsOwnIsFound) {
   timetable.assume_capacity(10'000);
   pass(5s);

@@ -21,6 +21,8 @@ constexpr double kUnderIfPaced = 0.5;
 constexpr double kUnderIfOverfull = 0.85;
 constexpr double kUnderAtFullShare = 0.7;
 constexpr double kUnderPerSurplus = 20;
+// A hop that is further under the mark shows that a fault has ended, and not a lucky exchange.
+constexpr Duration kMostLuck = 1ms;
 // Hosts may ask more often than the cluster's poll, as they do while a server wants their time. So
 // a long poll must leave room for a pace.
 constexpr Duration kLongestUnpaced = Settings{}.host_poll;
@@ -55,7 +57,12 @@ void Timetable::on_request(const HostRequest& request, bool local) {
   if (request.aim_ns <= 1) return;
   approach(surplus_, 1 - 1.0 * kRequestsPerPeriod * waited / period_,
            1 / std::max(8 * hosts_, 64.0));
-  move_mark(Duration{request.aim_ns});
+  const Duration hop{request.aim_ns};
+  // Hosts don't pay back the requests that a fault called for. That would keep the mark high, and
+  // them wide, for many seconds after it.
+  if (pace() == 0ns && hop < mark_ / 2 && mark_ - hop > kMostLuck)
+    surplus_ = std::min(surplus_, 0.0);
+  move_mark(hop);
 }
 
 // A running quantile of the hops that rounds end with. It takes several periods to move, so it
