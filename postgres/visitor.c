@@ -71,7 +71,9 @@ PGDLLEXPORT void close_idle_time(Datum database) {
   SetConfigOption("lock_timeout", "50ms", PGC_SUSET, PGC_S_OVERRIDE);
   BackgroundWorkerInitializeConnectionByOid(DatumGetObjectId(database), InvalidOid,
                                             BGWORKER_BYPASS_ALLOWCONN);
-  make_overwrites_unimportant();
+  /* Only a checkpoint frees WAL, and a server that has logged nothing important makes none. */
+  if (GetXLogInsertRecPtr() < GetLastImportantRecPtr() + 2 * (XLogRecPtr)wal_segment_size)
+    make_overwrites_unimportant();
   StartTransactionCommand();
   const Oid id = find_table(kMarks, NoLock);
   if (!OidIsValid(id))

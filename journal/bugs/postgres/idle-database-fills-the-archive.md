@@ -10,4 +10,6 @@ Found by a tester of ledgers, a model. With `archive_timeout = 2`, an idle serve
 
 **Cost.** 128 bytes a second for each database, measured over 20 s, where there were about 60. An idle server's marks reach the archive only with its next segment.
 
+**A hole in the fix,** seen by another model in reading: with nothing important there is no checkpoint either, so the WAL would have grown for good. A visit now writes an ordinary record once two segments have passed without one. That takes days, and has no test.
+
 **Test.** The case `idle_database_fills_the_wal_archive`.
