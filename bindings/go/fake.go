@@ -6,7 +6,6 @@ import "C"
 
 import (
 	"context"
-	"runtime"
 	"strings"
 	"time"
 	"unsafe"
@@ -18,8 +17,16 @@ type FakeClock struct{ *Clock }
 
 // OpenFake starts one with that center and half-width.
 func OpenFake(t Time, halfWidth time.Duration) (*FakeClock, error) {
-	clock := &Clock{fake: true}
-	if err := toError(C.spanclock_open_fake(C.int64_t(t), C.int64_t(halfWidth), &clock.handle)); err != nil {
+	var handle *C.spanclock
+	if err := toError(C.spanclock_open_fake(C.int64_t(t), C.int64_t(halfWidth), &handle)); err != nil {
+		return nil, err
+	}
+	return adoptFake(handle)
+}
+
+func adoptFake(handle *C.spanclock) (*FakeClock, error) {
+	clock, err := adopt(handle, true)
+	if err != nil {
 		return nil, err
 	}
 	return &FakeClock{clock}, nil
@@ -27,32 +34,27 @@ func OpenFake(t Time, halfWidth time.Duration) (*FakeClock, error) {
 
 // Set moves it to t, which may be earlier.
 func (f *FakeClock) Set(t Time) error {
-	defer runtime.KeepAlive(f.Clock)
-	return toError(C.spanclock_fake_set(f.open(), C.int64_t(t)))
+	return f.locked(func(clock *C.spanclock) C.int { return C.spanclock_fake_set(clock, C.int64_t(t)) })
 }
 
 // Advance moves it forward.
 func (f *FakeClock) Advance(by time.Duration) error {
-	defer runtime.KeepAlive(f.Clock)
-	return toError(C.spanclock_fake_advance(f.open(), C.int64_t(by)))
+	return f.locked(func(clock *C.spanclock) C.int { return C.spanclock_fake_advance(clock, C.int64_t(by)) })
 }
 
 // Widen sets the half-width, so it narrows too.
 func (f *FakeClock) Widen(halfWidth time.Duration) error {
-	defer runtime.KeepAlive(f.Clock)
-	return toError(C.spanclock_fake_widen(f.open(), C.int64_t(halfWidth)))
+	return f.locked(func(clock *C.spanclock) C.int { return C.spanclock_fake_widen(clock, C.int64_t(halfWidth)) })
 }
 
 // Refuse makes reads give err, until that is 0.
 func (f *FakeClock) Refuse(err Error) error {
-	defer runtime.KeepAlive(f.Clock)
-	return toError(C.spanclock_fake_refuse(f.open(), C.int(err)))
+	return f.locked(func(clock *C.spanclock) C.int { return C.spanclock_fake_refuse(clock, C.int(err)) })
 }
 
 // BeginEra changes the timescale, and leaves the time as it is.
 func (f *FakeClock) BeginEra() error {
-	defer runtime.KeepAlive(f.Clock)
-	return toError(C.spanclock_fake_begin_era(f.open()))
+	return f.locked(func(clock *C.spanclock) C.int { return C.spanclock_fake_begin_era(clock) })
 }
 
 // AddScope gives the same host's clock in a region or a site, whose time is offset ahead of the
@@ -63,13 +65,14 @@ func (f *FakeClock) AddScope(scope Scope, name string, offset, halfWidth time.Du
 	}
 	text := C.CString(name)
 	defer C.free(unsafe.Pointer(text))
-	clock := &Clock{fake: true}
-	code := C.spanclock_fake_add_scope(f.open(), C.int(scope), text, C.int64_t(offset), C.int64_t(halfWidth), &clock.handle)
-	runtime.KeepAlive(f.Clock)
-	if err := toError(code); err != nil {
+	var handle *C.spanclock
+	err := f.locked(func(clock *C.spanclock) C.int {
+		return C.spanclock_fake_add_scope(clock, C.int(scope), text, C.int64_t(offset), C.int64_t(halfWidth), &handle)
+	})
+	if err != nil {
 		return nil, err
 	}
-	return &FakeClock{clock}, nil
+	return adoptFake(handle)
 }
 
 // waitOnFake joins no group. Those round times up, and a test may move its clock only just past.
@@ -77,7 +80,7 @@ func (c *Clock) waitOnFake(ctx context.Context, t Time) error {
 	for l := &c.waits.lanes[0]; ; {
 		err := error(ErrClosed)
 		l.Lock()
-		if !c.closed.Load() {
+		if !c.isClosed() {
 			err = toError(C.spanclock_wait_past(c.handle, C.int64_t(t), 0))
 		}
 		l.Unlock()

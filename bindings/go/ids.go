@@ -2,21 +2,22 @@ package spanclock
 
 /*
 #include <spanclock/spanclock.h>
+#include "calls.h"
 
 // By value, as in spanclock.go.
 typedef struct { spanclock_id id; spanclock_span span; int error; } drawn;
-static drawn draw(uintptr_t clock, int64_t after_ns) {
+static drawn draw(uintptr_t *clock, int64_t after_ns) {
   drawn d = {0};
-  d.error = spanclock_next_id_span_after((spanclock *)clock, after_ns, &d.id, &d.span);
+  d.error = spanclock_go_leave(spanclock_next_id_span_after(spanclock_go_enter(clock), after_ns, &d.id, &d.span));
   return d;
+}
+static int draw_many(uintptr_t *clock, int64_t after_ns, spanclock_id *ids, uint64_t count) {
+  return spanclock_go_leave(spanclock_next_ids_after(spanclock_go_enter(clock), after_ns, ids, count));
 }
 */
 import "C"
 
-import (
-	"runtime"
-	"unsafe"
-)
+import "unsafe"
 
 // An ID is a unique stamp. IDs, their texts and their UUIDs all sort alike. In JSON it is text.
 type ID struct {
@@ -95,8 +96,7 @@ func (s *Sequence) Next() (ID, error) {
 
 // NextSpan also gives the span that was read for the ID. Only spans prove which event came first.
 func (s *Sequence) NextSpan() (ID, Span, error) {
-	drawn := C.draw(s.clock.number(), C.int64_t(s.last))
-	runtime.KeepAlive(s.clock)
+	drawn := C.draw(s.clock.entry(), C.int64_t(s.last))
 	if err := toError(drawn.error); err != nil {
 		return ID{}, Span{}, err
 	}
@@ -110,8 +110,7 @@ func (s *Sequence) Fill(ids []ID) error {
 		return nil
 	}
 	first := (*C.spanclock_id)(unsafe.Pointer(&ids[0]))
-	err := toError(C.spanclock_next_ids_after(s.clock.open(), C.int64_t(s.last), first, C.uint64_t(len(ids))))
-	runtime.KeepAlive(s.clock)
+	err := toError(C.draw_many(s.clock.entry(), C.int64_t(s.last), first, C.uint64_t(len(ids))))
 	if err == nil {
 		s.last = ids[0].Time
 	}

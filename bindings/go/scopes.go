@@ -2,24 +2,23 @@ package spanclock
 
 /*
 #include <spanclock/spanclock.h>
+#include "calls.h"
 
 // By value, as in spanclock.go.
 typedef struct { spanclock_reading one; int error; } one_reading;
-static one_reading read_one(uintptr_t clock) {
+static one_reading read_one(uintptr_t *clock) {
   one_reading r = {0};
-  r.error = spanclock_read((spanclock *)clock, &r.one);
+  r.error = spanclock_go_leave(spanclock_read(spanclock_go_enter(clock), &r.one));
   return r;
 }
 typedef struct { spanclock_reading all[SPANCLOCK_SCOPES]; int error; } all_readings;
-static all_readings read_all(uintptr_t clock) {
+static all_readings read_all(uintptr_t *clock) {
   all_readings r = {0};
-  r.error = spanclock_read_all((spanclock *)clock, r.all);
+  r.error = spanclock_go_leave(spanclock_read_all(spanclock_go_enter(clock), r.all));
   return r;
 }
 */
 import "C"
-
-import "runtime"
 
 // A Scope is a kind of set of sites with a timescale of its own.
 type Scope int
@@ -66,8 +65,7 @@ func toReading(reading C.spanclock_reading) Reading {
 
 // Read is as Now, with the span's timescale.
 func (c *Clock) Read() (Reading, error) {
-	read := C.read_one(c.number())
-	runtime.KeepAlive(c)
+	read := C.read_one(c.entry())
 	return toReading(read.one), toError(read.error)
 }
 
@@ -78,8 +76,7 @@ func (c *Clock) ReadAll() ([]Reading, error) {
 }
 
 func (c *Clock) appendAll(readings []Reading) ([]Reading, error) {
-	read := C.read_all(c.number())
-	runtime.KeepAlive(c)
+	read := C.read_all(c.entry())
 	if err := toError(read.error); err != nil {
 		return nil, err
 	}
@@ -94,7 +91,6 @@ func (c *Clock) appendAll(readings []Reading) ([]Reading, error) {
 // ScopeName gives the name of this host's site or region.
 func (c *Clock) ScopeName(scope Scope) (string, error) {
 	var name [C.SPANCLOCK_NAME_SIZE]C.char
-	err := toError(C.spanclock_scope_name(c.open(), C.int(scope), &name[0]))
-	runtime.KeepAlive(c)
+	err := c.locked(func(clock *C.spanclock) C.int { return C.spanclock_scope_name(clock, C.int(scope), &name[0]) })
 	return C.GoString(&name[0]), err
 }

@@ -9,29 +9,31 @@ package spanclock
 /*
 #cgo LDFLAGS: -L${SRCDIR} -lspanclock
 #include <spanclock/spanclock.h>
+#include "calls.h"
 #include <stdlib.h>
 
-// The handle goes in as a number and the result comes back by value, because cgo allocates for
-// each pointer that it is given.
+// The result comes back by value, because cgo moves to the heap whatever it is given a pointer to.
 typedef struct { spanclock_span span; int error; } reading;
-static reading take(uintptr_t clock, _Bool monotonic) {
+static reading take(uintptr_t *clock, _Bool monotonic) {
   reading r = {0};
-  r.error = (monotonic ? spanclock_now_monotonic : spanclock_now)((spanclock *)clock, &r.span);
+  spanclock *handle = spanclock_go_enter(clock);
+  r.error = spanclock_go_leave((monotonic ? spanclock_now_monotonic : spanclock_now)(handle, &r.span));
   return r;
 }
 typedef struct { int64_t ns; int error; } remainder_of_wait;
-static remainder_of_wait until_past(uintptr_t clock, int64_t time_ns) {
+static remainder_of_wait until_past(uintptr_t *clock, int64_t time_ns) {
   remainder_of_wait r = {0};
-  r.error = spanclock_until_past((spanclock *)clock, time_ns, &r.ns);
+  r.error = spanclock_go_leave(spanclock_until_past(spanclock_go_enter(clock), time_ns, &r.ns));
   return r;
+}
+static int doubtful(uintptr_t *clock, spanclock_doubt *doubt) {
+  return spanclock_go_leave(spanclock_doubtful(spanclock_go_enter(clock), doubt));
 }
 */
 import "C"
 
 import (
-	"runtime"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unsafe"
 )
@@ -112,8 +114,8 @@ func toPath(path string) *C.char {
 
 // A Clock reads the local agent's page. Any number of goroutines may share one.
 type Clock struct {
-	handle *C.spanclock // use it through open
-	closed atomic.Bool
+	handle *C.spanclock // open while a lane is locked, unless the clock is closed
+	shared uintptr      // the same for calls that take no lock, until Close clears it
 	waits  waits
 	fake   bool
 }
@@ -130,31 +132,12 @@ func OpenScope(page, scope string) (*Clock, error) {
 	path, name := toPath(page), C.CString(scope)
 	defer C.free(unsafe.Pointer(path))
 	defer C.free(unsafe.Pointer(name))
-	clock := &Clock{}
-	if err := toError(C.spanclock_open_scope(path, name, &clock.handle)); err != nil {
+	var handle *C.spanclock
+	if err := toError(C.spanclock_open_scope(path, name, &handle)); err != nil {
 		return nil, err
 	}
-	return clock, nil
+	return adopt(handle, false)
 }
-
-// Close ends waits with ErrClosed, and is safe beside other calls. Later calls give ErrArgument.
-func (c *Clock) Close() error {
-	// Counting the calls under way would slow each read, so the collector finds when they have ended.
-	if c.endWaits() {
-		runtime.SetFinalizer(c, func(c *Clock) { C.spanclock_close(c.handle) })
-	}
-	return nil
-}
-
-// open gives the handle, or nil once it is closed. Keep c alive for as long as that is in use.
-func (c *Clock) open() *C.spanclock {
-	if c.closed.Load() {
-		return nil
-	}
-	return c.handle
-}
-
-func (c *Clock) number() C.uintptr_t { return C.uintptr_t(uintptr(unsafe.Pointer(c.open()))) }
 
 // Now takes no lock, and never waits for the agent.
 func (c *Clock) Now() (Span, error) { return c.read(false) }
@@ -163,29 +146,25 @@ func (c *Clock) Now() (Span, error) { return c.read(false) }
 func (c *Clock) NowMonotonic() (Span, error) { return c.read(true) }
 
 func (c *Clock) read(monotonic bool) (Span, error) {
-	read := C.take(c.number(), C._Bool(monotonic))
-	runtime.KeepAlive(c)
+	read := C.take(c.entry(), C._Bool(monotonic))
 	return toSpan(read.span), toError(read.error)
 }
 
 // UntilPast gives zero if t is certainly past, or else how long to sleep before asking again.
 func (c *Clock) UntilPast(t Time) (time.Duration, error) {
-	left := C.until_past(c.number(), C.int64_t(t))
-	runtime.KeepAlive(c)
+	left := C.until_past(c.entry(), C.int64_t(t))
 	return time.Duration(left.ns), toError(left.error)
 }
 
 // SetLimit makes this clock refuse past a half-width, as well as past the cluster's limit.
 func (c *Clock) SetLimit(halfWidth time.Duration) error {
-	defer runtime.KeepAlive(c)
-	return toError(C.spanclock_set_limit(c.open(), C.int64_t(halfWidth)))
+	return c.locked(func(clock *C.spanclock) C.int { return C.spanclock_set_limit(clock, C.int64_t(halfWidth)) })
 }
 
 // Doubtful gives the latest window in which this host's reads may have been wrong, and how many
 // such windows there have been.
 func (c *Clock) Doubtful() (window Span, count uint64, err error) {
 	var doubt C.spanclock_doubt
-	err = toError(C.spanclock_doubtful(c.open(), &doubt))
-	runtime.KeepAlive(c)
+	err = toError(C.doubtful(c.entry(), &doubt))
 	return toSpan(doubt.window), uint64(doubt.count), err
 }

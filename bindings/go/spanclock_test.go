@@ -3,6 +3,7 @@ package spanclock
 // These need a live cluster, which tests/bindings/run.py starts.
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -294,4 +295,34 @@ func TestReadingsNameTheirTimescales(t *testing.T) {
 	}
 	_, err := OpenScope("", "nowhere")
 	expectError(t, err, ErrNoScope)
+}
+
+func TestCloseFreesAClockAtOnceBesideReadsOnThreadsThatEnd(t *testing.T) {
+	mappings := func() int {
+		return bytes.Count(must(os.ReadFile("/proc/self/maps")), []byte(os.Getenv("SPANCLOCK_PAGE")))
+	}
+	before := mappings()
+	for round := 0; round < 200; round++ {
+		clock := must(Open(""))
+		var started, ended sync.WaitGroup
+		for i := 0; i < 4; i++ {
+			started.Add(1)
+			ended.Add(1)
+			go func() {
+				defer ended.Done()
+				runtime.LockOSThread() // so the thread ends with the goroutine
+				_, err := clock.Now()
+				started.Done()
+				for ; err != ErrArgument; _, err = clock.Now() {
+				}
+			}()
+		}
+		started.Wait()
+		open := mappings()
+		clock.Close()
+		if left := mappings(); open <= before || left != before {
+			t.Fatalf("%d mappings before, %d while open, and %d after Close", before, open, left)
+		}
+		ended.Wait()
+	}
 }

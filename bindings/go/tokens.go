@@ -2,14 +2,15 @@ package spanclock
 
 /*
 #include <spanclock/spanclock.h>
+#include "calls.h"
 
 // By value, as in spanclock.go.
 typedef struct { char text[SPANCLOCK_TOKEN_SIZE]; } token_text;
 typedef struct { spanclock_id id; token_text token; int error; } stamped;
-static stamped next_token(uintptr_t clock, _Bool follows, token_text after, int64_t after_ns) {
+static stamped next_token(uintptr_t *clock, _Bool follows, token_text after, int64_t after_ns) {
   stamped s = {0};
-  s.error = spanclock_next_token((spanclock *)clock, follows ? after.text : NULL, after_ns, &s.id,
-                                 s.token.text);
+  s.error = spanclock_go_leave(spanclock_next_token(
+      spanclock_go_enter(clock), follows ? after.text : NULL, after_ns, &s.id, s.token.text));
   return s;
 }
 static stamped remote_token(spanclock_remote *remote, _Bool follows, token_text after, int64_t timeout_ns) {
@@ -19,9 +20,9 @@ static stamped remote_token(spanclock_remote *remote, _Bool follows, token_text 
   return s;
 }
 typedef struct { spanclock_span bounds; int error; } converted;
-static converted convert(uintptr_t clock, token_text token) {
+static converted convert(uintptr_t *clock, token_text token) {
   converted c = {0};
-  c.error = spanclock_convert((spanclock *)clock, token.text, &c.bounds);
+  c.error = spanclock_go_leave(spanclock_convert(spanclock_go_enter(clock), token.text, &c.bounds));
   return c;
 }
 */
@@ -29,7 +30,6 @@ import "C"
 
 import (
 	"bytes"
-	"runtime"
 	"strings"
 	"time"
 	"unsafe"
@@ -60,8 +60,7 @@ func (s *Sequence) NextToken() (Token, error) { return s.nextToken(false, "") }
 func (s *Sequence) NextTokenAfter(after string) (Token, error) { return s.nextToken(true, after) }
 
 func (s *Sequence) nextToken(follows bool, after string) (Token, error) {
-	token, err := toToken(C.next_token(s.clock.number(), C._Bool(follows), toTokenText(after), C.int64_t(s.last)))
-	runtime.KeepAlive(s.clock)
+	token, err := toToken(C.next_token(s.clock.entry(), C._Bool(follows), toTokenText(after), C.int64_t(s.last)))
 	if err == nil {
 		s.last = token.ID.Time
 	}
@@ -94,7 +93,6 @@ func toToken(next C.stamped) (Token, error) {
 
 // Convert gives bounds on this scope's time, at the instant of a token from any of the host's scopes.
 func (c *Clock) Convert(token string) (Span, error) {
-	result := C.convert(c.number(), toTokenText(token))
-	runtime.KeepAlive(c)
+	result := C.convert(c.entry(), toTokenText(token))
 	return toSpan(result.bounds), toError(result.error)
 }

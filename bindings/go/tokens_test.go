@@ -2,7 +2,6 @@ package spanclock
 
 import (
 	"os"
-	"runtime"
 	"testing"
 	"time"
 )
@@ -47,6 +46,5 @@ func TestCloseEndsARemoteWaitAndIsSafeBesideAnyCall(t *testing.T) {
 		t.Errorf("the wait gives %v", err)
 	}
 	clock.Close()
-	runtime.GC()
 	expectError(t, <-ended, ErrArgument)
 }

@@ -2,21 +2,19 @@ package spanclock
 
 /*
 #include <spanclock/spanclock.h>
+#include "calls.h"
 
 // By value, as in spanclock.go.
 typedef struct { spanclock_utc utc; int error; } utc_reading;
-static utc_reading take_utc(uintptr_t clock) {
+static utc_reading take_utc(uintptr_t *clock) {
   utc_reading r = {0};
-  r.error = spanclock_now_utc((spanclock *)clock, &r.utc);
+  r.error = spanclock_go_leave(spanclock_now_utc(spanclock_go_enter(clock), &r.utc));
   return r;
 }
 */
 import "C"
 
-import (
-	"runtime"
-	"time"
-)
+import "time"
 
 // A UTC contains UTC. It is no stamp, and proves no order.
 type UTC struct {
@@ -36,8 +34,7 @@ func toUTC(utc C.spanclock_utc, code C.int) (UTC, error) {
 
 // NowUTC gives ErrNoUTC unless most of the cluster's references have lately agreed.
 func (c *Clock) NowUTC() (UTC, error) {
-	read := C.take_utc(c.number())
-	runtime.KeepAlive(c)
+	read := C.take_utc(c.entry())
 	return toUTC(read.utc, read.error)
 }
 

@@ -5,7 +5,7 @@ package spanclock
 
 enum { ALREADY_PAST = -1 };
 
-// By value, as in spanclock.go.
+// Handles go in as numbers, which cgo need not check.
 static int push(uintptr_t clock, uintptr_t queue, int64_t time_ns, uint64_t tag) {
   int64_t left = 0;
   if (spanclock_until_past((spanclock *)clock, time_ns, &left) == SPANCLOCK_OK && left == 0)
@@ -140,7 +140,7 @@ func (c *Clock) join(t Time) (*group, C.uint64_t, error) {
 	l := &c.waits.lanes[own.(Time)]
 	l.Lock()
 	defer l.Unlock()
-	if c.closed.Load() {
+	if c.isClosed() {
 		return nil, 0, ErrArgument
 	}
 	if l.groups == nil {
@@ -156,7 +156,7 @@ func (c *Clock) join(t Time) (*group, C.uint64_t, error) {
 	tag := C.uint64_t(t&^(laneCount-1) | own.(Time))
 	g := l.groups[tag]
 	if g == nil {
-		code := C.push(c.number(), c.waits.number(), C.int64_t(t), tag)
+		code := C.push(C.uintptr_t(c.shared), c.waits.number(), C.int64_t(t), tag)
 		if code == C.ALREADY_PAST {
 			return nil, 0, nil
 		}
@@ -269,19 +269,10 @@ func (w *waits) failAll(err error, failuresBefore uint64) {
 	}
 }
 
-// endWaits fails those that are left, and takes the handle away from any calls that come later. It
-// reports false if the clock was closed already.
-func (c *Clock) endWaits() bool {
-	w := &c.waits
-	unlock := w.lockAll()
-	wasClosed := c.closed.Swap(true)
-	unlock()
-	if wasClosed {
-		return false
-	}
+// end fails the waits that are left, once no more can begin.
+func (w *waits) end() {
 	C.spanclock_queue_shutdown(w.queue)
 	w.releasing.Wait()
 	C.spanclock_queue_close(w.queue)
 	w.queue = nil
-	return true
 }

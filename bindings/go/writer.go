@@ -79,7 +79,7 @@ func (f *inFlight) remove(id ID) bool {
 
 // NewWriter opens one. Once it or the clock is closed, its calls give ErrArgument.
 func (c *Clock) NewWriter() (*Writer, error) {
-	if c.closed.Load() {
+	if c.isClosed() {
 		return nil, ErrArgument
 	}
 	w := &Writer{clock: c}
@@ -87,7 +87,7 @@ func (c *Clock) NewWriter() (*Writer, error) {
 	return w, nil
 }
 
-func (w *Writer) isClosed() bool { return w.closed.Load() || w.clock.closed.Load() }
+func (w *Writer) isClosed() bool { return w.closed.Load() || w.clock.isClosed() }
 
 // Begin gives an ID that holds the watermark back until it is ended, and its span. A goroutine's
 // IDs rise if it passes the Time of its last as after, which may otherwise be 0.

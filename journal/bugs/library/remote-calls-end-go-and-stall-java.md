@@ -9,10 +9,10 @@ Found by a model that tried other projects' bug reports.
 **Cause.** Both packages blocked in C for a call's whole timeout, and Go freed the handle at once.
 
 **Rule: at most 256 calls of a handle are in C, each on a thread that its caller can walk away from.** Others wait in their own language, and so does a commit wait between its reads. A close ends the callers at once, and frees the handle when the last call has left C, within 3 s.
-Go's page clock had the same fault in `Close`. It now leaves the handle to a finalizer, which costs a read nothing.
+Go's page clock had the same fault in `Close`. Leaving the handle to a finalizer [was a mistake](go-close-kept-the-pages-mapped.md).
 
 **Not chosen.** Short slices in C on the caller's thread: a slice below the round trip never succeeds. A C call that ends the others: it would add to the API.
 
-**Cost.** One handover between threads for each remote call. A handle makes at most 256 calls for each round trip. In the case's outage Go has 265 threads, where it had passed 2,000. A closed Go clock keeps its mapping until the next collection.
+**Cost.** One handover between threads for each remote call. A handle makes at most 256 calls for each round trip. In the case's outage Go has 265 threads, where it had passed 2,000.
 
 **Tests.** The cases `go_remote_commits_end_the_program_in_an_outage`, `go_close_beside_a_remote_wait_crashes` and `java_remote_waits_stop_all_virtual_threads`, and `TestCloseEndsARemoteWaitAndIsSafeBesideAnyCall`.
