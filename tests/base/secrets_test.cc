@@ -19,9 +19,18 @@ TEST(Secrets, AreHiddenInHexAndInBase64) {
   }
 }
 
+TEST(Secrets, AreHiddenInBase64WhoseLinesWereFolded) {
+  for (const char* between : {" ", "  ", "\r ", "\t", "\\n"}) {
+    const std::string secret = repeated(repeated("Zz9+", 16) + between, 4) + "Zz9";
+    EXPECT_EQ(without_secrets("can't read " + secret + " at all"),
+              "can't read <hidden, since it looks like a key> at all");
+  }
+}
+
 TEST(Secrets, PathsTokensAndLongNamesAreNot) {
-  for (const std::string& text : {std::string{}, repeated("/var/lib/spanclock2", 8) + "/host.keys",
-                                  repeated("a", 300), "sc1" + repeated("-0123456789abcdef", 4)})
+  for (const std::string& text :
+       {std::string{}, repeated("/var/lib/spanclock2", 8) + "/host.keys", repeated("a", 300),
+        repeated("server s1 and ", 30), "sc1" + repeated("-0123456789abcdef", 4)})
     EXPECT_EQ(without_secrets(text), text);
 }
 

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "common/base/secrets.h"
 #include "library/feeds/feeds.h"
 #include "library/feeds/segment_watcher.h"
 #include "platform/clock/machine.h"
@@ -177,7 +178,7 @@ void serve(AgentDriver& driver, const Signals& signals, const Options& options) 
 }
 
 int complain(const std::string& error, int status) {
-  fmt::print(stderr, "spanclock-agent: {}\n", error);
+  fmt::print(stderr, "spanclock-agent: {}\n", without_secrets(error));
   return status;
 }
 

@@ -1,6 +1,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "common/base/secrets.h"
 #include "platform/clock/machine.h"
 #include "platform/config/key_files.h"
 #include "platform/os/log.h"
@@ -28,6 +29,9 @@ int run(int argc, char** argv) {
   app.footer(
       "SIGHUP reloads the keys. SIGINT and SIGTERM stop the server, within 10 s.\n"
       "Exit codes: 0 stopped, 1 failed, 2 bad usage or configuration.");
+  app.failure_message([](const CLI::App* failed, const CLI::Error& error) {
+    return sc::without_secrets(CLI::FailureMessage::simple(failed, error));
+  });
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
