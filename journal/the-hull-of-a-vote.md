@@ -73,8 +73,14 @@ We tried that by [challenging every host that is ahead with no wait](the-hull-of
 
 In all 17 a sound host's half-width leaps, to as much as 106 ms, which promise 2 forbids. So every true freeze of a site's servers would pay for a jump that coincides with a step. We left it open, as `step-hides-a-lone-hosts-jump`.
 
+## What a tester then broke
+
+Keeping the dissent as the host's vote let [outvoted hosts win the next vote](bugs/handbacks/outvoted-hosts-win-the-next-vote.md). So `Keeper::end_challenges` is back, for the vote alone, and a contradicted host hands back the hull. The tables above are from before that.
+
 ## What stays
 
 - Hosts that jumped with the majority stay wrong. So do new hosts, remote readers, and far hosts whose spans are too wide to show the error: `far-hosts-follow-a-wrong-vote`. Sound hosts that read the hull are in order with those too.
+- A blind spot that servers don't know counts as none: `vote_without_far_hosts_has_no_blind_spot` and `restart_of_servers_forgets_the_blind_spot`. A host can't tell that from servers that took no vote, or from one site's vote against one wild host.
+  The hull with no limit failed three scenarios, in the first table. Servers would have to say "unbounded" after a vote that missed another site, and save the blind spot. That changes packets in runs with no jump, and we haven't built it.
 - The dissent is not on the page, so an agent that restarts takes the servers' time.
 - A host that did jump stays wide: `jumped-host-stays-wide-after-a-vote`.

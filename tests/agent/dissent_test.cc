@@ -63,7 +63,7 @@ TEST_P(Dissent, ItNarrowsAsFastAsTheTimeMaySlew) {
   run(1s);
   const Duration first = half_width();
   EXPECT_EQ(run(20s).growth, 0);
-  EXPECT_NEAR((first - half_width()) / 1us, 20 * kEra.slew_ppm / 2, 100);
+  EXPECT_NEAR((first - half_width()) / 1us, 10 * kEra.slew_ppm, 100);
   EXPECT_TRUE(in_order_with_old_spans(Scope::site));
   run(36s);
   EXPECT_LT(half_width(), kHealthyWidth);
@@ -75,9 +75,16 @@ TEST_P(Dissent, ItOutlastsAnotherReboot) {
   reboot(kError, 2 * kError);
   run(1s);
   EXPECT_TRUE(in_order_with_old_spans(Scope::site));
+  EXPECT_TRUE(holds_voted_time(Scope::site));
+}
+
+// Its own span may be the wrong one, and must not win a later vote.
+TEST_P(Dissent, AnOutvotedHostHandsBackBothTimes) {
+  reboot(kError, 2 * kError);
+  run(1s);
   const Duration handed = vote().half_width();
-  EXPECT_GT(handed, 1ms) << "it hands back the span from before both, which has aged";
-  EXPECT_LT(handed, kError / 4);
+  EXPECT_GT(handed, kError / 2 - kHealthyWidth);
+  EXPECT_NEAR(handed / 1us, half_width() / 1us, 200);
 }
 
 TEST_P(Dissent, ItEndsIfDistantHostsWouldHaveShownTheError) {

@@ -16,7 +16,8 @@ TEST(KeptSpans, OneFromBeforeAnOutageIsHandedBackForOnlyASecondAfterIt) {
     kept.held = Estimate{LocalTime{at}, Span{kStart + at, kStart + at}.padded(20us), kStart + at};
   };
   const auto age_handed_back = [&] {
-    return kept.held.value().as_of - kept.vote(/*home=*/true, /*reads_cluster=*/true).value().as_of;
+    return kept.held.value().as_of -
+           kept.vote(/*home=*/true, /*reads_cluster=*/true, Era{}).value().as_of;
   };
   sync(0s);
   for (Duration at = 3s; at <= 4s; at += 100ms) {

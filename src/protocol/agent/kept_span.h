@@ -23,17 +23,22 @@ struct KeptSpan {
   // Servers that rebooted regain their width at once from its old basis.
   std::optional<Estimate> before_outage;
   // The span that the host had before a challenge, or before servers contradicted it with a time
-  // that may come from a vote. Neither shows that it is wrong. So it stays the host's vote, until
-  // news is as narrow in every scope, and in order with it.
+  // that may come from a vote. Neither shows that it is wrong. So the host keeps it, until news is
+  // as narrow in every scope, and in order with it.
   std::optional<Estimate> dissent;
   std::optional<Leased> leased_dissent;  // likewise, of leased spans
   bool contradicted = false;             // news has missed `dissent`, so reads hold both
   bool lease_contradicted = false;       // the same of `leased_dissent`
-  std::array<LocalTime, 2> bettered{};   // when each edge last was
-  Estimate matched;                      // the last news that came close to both edges
-  uint8_t sliding_rounds = 0;            // left, in which it slides toward the news
-  std::optional<Trail> trail;            // that came with the last news
-  std::optional<HeldLease> lease;        // of `held`. The two spans from before are base spans
+  // A challenge must not change the vote that led to it, so the dissent is handed back, until news
+  // contradicts it or the challenger has lost the time. It may be the span of a host that jumped,
+  // so later votes get what programs read.
+  bool votes_dissent = false;
+  bool votes_leased_dissent = false;
+  std::array<LocalTime, 2> bettered{};  // when each edge last was
+  Estimate matched;                     // the last news that came close to both edges
+  uint8_t sliding_rounds = 0;           // left, in which it slides toward the news
+  std::optional<Trail> trail;           // that came with the last news
+  std::optional<HeldLease> lease;       // of `held`. The two spans from before are base spans
   // The last leased span, until news has come that could show it wrong. It narrows nothing.
   std::optional<Estimate> lapsed;
   ClusterTime lapsed_expiry;
@@ -56,9 +61,9 @@ struct KeptSpan {
   std::optional<SpanTest> test() const;
   // What a server is handed back, which is of the host's own site if `home`. A dissent
   // stands even before this scope has another, if the server can weigh it by the cluster's.
-  const std::optional<Estimate>& vote(bool home, bool reads_cluster) const;
+  std::optional<Estimate> vote(bool home, bool reads_cluster, const Era& era) const;
   // The same for leased spans, even if the last has lapsed.
-  std::optional<Leased> leased_vote() const;
+  std::optional<Leased> leased_vote(const Era& era) const;
   // What programs are given for `held` and `base()`: each widened to hold the dissent.
   std::optional<Estimate> read(const Era& era) const;
   std::optional<Estimate> read_base(const Era& era) const;
