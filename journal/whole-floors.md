@@ -28,8 +28,8 @@ The trial made a floor whole only by a claim, and voided all floors at every cha
 | --- | --- | --- |
 | A region is made during the wait for an era | The table marks an entry as newer than the last frame | The frame that first pins it may be lost, so the mark would need a save before each birth. |
 | | A mark on a disk that began empty | It must be written with the first save of the quorum's state, and 0.7.0 would drop it. |
-| | **A disk that has seen a table without its vote is older than that vote** | Chosen. It needs nothing stored, and a crash errs toward unknown. It also covers the files from `init`, and a site that has never started. |
-| The disks are of 0.7.0 | **A record that doesn't say is whole if it has a floor** | It keeps the old risk for a disk that was emptied under 0.7.0, until the scope's next frame. |
+| | **A disk that has seen a table without its vote is older than that vote** | Chosen. It needs nothing stored, and a crash errs toward unknown. It also covers the files from `init`. It doesn't cover [servers that are added before they first start](bugs/scopes/new-site-asks-for-a-time.md). |
+| The disks are of 0.7.0 | **A record that doesn't say is whole if it has a floor** | It keeps the old risk for a disk that was emptied under 0.7.0, until the scope's next frame. A region that had no frame under 0.7.0 [still asks](bugs/scopes/new-site-asks-for-a-time.md#what-stays-open). |
 | A steerer of 0.7.0 begins the era, and records no date | The voters keep the date | Their records of 0.7.0 lack it too. |
 | | **The gain counts from the floor** | Chosen. It assumes only that a backup wasn't taken in a long cut, and only until the upgrade ends. |
 | `recover` gives up a site's outsider | Void nothing, if the rest are a quorum | Unsafe. Of five servers and an outsider, two and the outsider can commit a frame that three of the five miss. |

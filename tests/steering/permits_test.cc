@@ -219,6 +219,18 @@ TEST_F(Permitting, EveryPermitAllowsForAllEarlierOnesOfAnyHistory) {
   EXPECT_GT(bounded, 200);
 }
 
+TEST_F(Permitting, ASiteIsNewOnlyIfNeitherRosterNorTableHadIt) {
+  EXPECT_FALSE(names_in_use(roster, {}));
+  ScopeTable table{.upgraded = true};
+  const auto new_since = [&](const Roster& earlier) {
+    return scopes_of_new_sites(names_in_use(earlier, table).value(), roster);
+  };
+  EXPECT_TRUE(new_since(roster).empty());
+  EXPECT_TRUE(new_since({}).contains(site));
+  table.entries.push_back({.key = site});
+  EXPECT_FALSE(new_since({}).contains(site));
+}
+
 // After 100 s in which frames may have been lost, a scope's anchors have spans of 35 ms by the
 // hosts, and of 10 ms by the wider time. Only the first has 50 ms to spare if nobody has steered.
 class AidedGap : public Rounds {

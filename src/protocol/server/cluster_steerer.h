@@ -71,6 +71,8 @@ class ClusterSteerer final : private Mandate {
   Duration saved_lead_ = steerer_.frame().lead.value_or(0ns);
   std::map<ScopeKey, std::pair<TetherRequest, LocalTime>> requests_;  // and when each came
   std::optional<LocalTime> founding_since_;
+  // As the term began, until its first frame. No other scope can have been pinned by then.
+  std::optional<std::set<ScopeKey>> in_use_ = names_in_use(*quorum_->roster(), quorum_->scopes());
   // Of the step that is under way.
   LocalTime now_;
   Actions* actions_ = nullptr;
