@@ -103,12 +103,53 @@ TEST(Strays, AtTheAddressesOfAHostsServersGiveItNoTime) {
 }
 
 TEST(Strays, LoseTheirHostsToTheHistoryThatPrevails) {
+  for (const Forks& forks : {Forks{{{100, 0}, {2000, 2}}}, Forks{{{2000, 0}}}}) {
+    TwoHistories world;
+    // If they share no branch, only the count bears the epochs out.
+    const uint64_t changes = forks.last.size() == 2 ? 30 : 4;
+    world.set(world.strays(), {changes, changes, 2000}, forks);
+    world.mislead_hosts();
+    EXPECT_EQ(world.spans(), 0);
+    world.reach(world.cluster(), true);
+    EXPECT_EQ(world.run(5s).wrong, 0);
+    EXPECT_TRUE(healthy(world.run(5s)));
+  }
+}
+
+// The hosts have the cluster's time before they first reach the strays.
+void expect_hosts_to_stay(TwoHistories& world) {
+  world.reach(world.strays(), false);
+  world.start_hosts();
+  world.run(2s);
+  world.reach(world.strays(), true);
+  world.restart(world.hosts[0]);
+  EXPECT_TRUE(healthy(world.run(100s)));
+}
+
+TEST(Strays, WhoseWallClocksAreSlowTakeNoHostByTheirEarlierEpoch) {
   TwoHistories world;
-  world.mislead_hosts();
-  EXPECT_EQ(world.spans(), 0);
-  world.reach(world.cluster(), true);
-  EXPECT_EQ(world.run(5s).wrong, 0);
-  EXPECT_TRUE(healthy(world.run(5s)));
+  world.set(world.strays(), {1, 1, 50}, {{{50, 0}}});
+  expect_hosts_to_stay(world);
+}
+
+TEST(Strays, ThatPartedBeforeTheClustersLastBranchesTakeNoHost) {
+  TwoHistories world;
+  world.set(world.cluster(), {9, 9, 3002}, {{{3000, 6}, {3001, 7}, {3002, 8}}});
+  expect_hosts_to_stay(world);
+}
+
+TEST(Strays, AreNotAHostsOwnServersAfterManyRebootsThatItMissed) {
+  TwoHistories world;
+  world.reach(world.strays(), false);
+  world.start_hosts();
+  world.run(2s);
+  world.set(world.cluster(), {9, 9, 3002}, {{{3000, 6}, {3001, 7}, {3002, 8}}});
+  for (FakeServer& server : world.cluster()) {
+    Roster later = *server.own_roster;
+    later.version = 3009;
+    server.own_roster = std::make_shared<const Roster>(later);
+  }
+  EXPECT_TRUE(healthy(world.run(100s)));
 }
 
 TEST(Strays, OfALaterEpochLeaveNoSpanWithAHostThatHearsOfTheChange) {

@@ -56,15 +56,27 @@ void set_change(const Path& file, std::string_view change) {
   must(replace_file(file, as_bytes(text), Sync::none));
 }
 
-TEST(Seen, TakesNoOtherBranchFromAnOlderCommandUntilLatestIsDeleted) {
+TEST(Seen, TakesNoEarlierChangeFromAnOlderCommandUntilLatestIsDeleted) {
+  const TestCluster cluster({.servers = 1});
+  const Path latest = cluster.dir() / "admin.toml.latest";
+  const Path copy = cluster.dir() / "admin.toml.vouched";
+  ASSERT_TRUE(ended(cluster.admin({"member", "list"}), 0));
+  set_change(copy, "saved = 901\nbranch = 900\n");
+  EXPECT_TRUE(ended(cluster.admin({"member", "list"}), 0, "lack change 901"));
+  set_change(copy, "saved = 901\nbranch = 900\n");
+  remove(latest);
+  EXPECT_EQ(cluster.admin({"member", "list"}).err, "");
+}
+
+TEST(Seen, TellsStraysByAnOlderCommandsChangeOnALaterBranch) {
   const TestCluster cluster({.servers = 1});
   const Path latest = cluster.dir() / "admin.toml.latest";
   ASSERT_TRUE(ended(cluster.admin({"member", "list"}), 0));
-  set_change(latest, "saved = 901\nbranch = 900\n");
-  EXPECT_EQ(cluster.admin({"member", "list"}).err, "");
-  set_change(cluster.dir() / "admin.toml.vouched", "saved = 901\nbranch = 900\n");
-  remove(latest);
-  EXPECT_EQ(cluster.admin({"member", "list"}).err, "");
+  std::string text = must(read_file(latest));
+  text.replace(text.find("addresses"), std::string::npos,
+               "addresses = [\"127.0.0.1:1\"]\nsaved = 14\nbranch = 900\n");
+  must(replace_file(latest, as_bytes(text), Sync::none));
+  EXPECT_TRUE(ended(cluster.admin({"member", "list"}), 3, "only strays answer"));
 }
 
 TEST(Seen, TellsOfALostChangeUntilRecoverIsRun) {

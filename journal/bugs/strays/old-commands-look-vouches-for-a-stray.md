@@ -10,6 +10,8 @@ A higher version in the shared file would not do: 0.6.0 takes such a file for de
 
 **Cost.** One more file. After a `recover` by a command of 0.7.0, this release's commands on that machine want their own.
 
+The rule on branches was [later changed](vouched-copy-hides-an-older-commands-change.md).
+
 **What is left.** A look by 0.6.0 before this release has first looked from that machine.
 
-**Tests.** The case of this name, and `Seen.TakesNoOtherBranch*`.
+**Tests.** The case of this name, and `Seen.TakesNoEarlierChange*`.

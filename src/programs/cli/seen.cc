@@ -63,12 +63,14 @@ Result<> write_latest(const Path& file, ClusterId cluster, const LatestNote& not
 
 // The copy comes first, since an old one counts again once the other file is back.
 Result<> store_latest(const Path& config, ClusterId cluster, const Seen& seen) {
-  TRY(write_latest(vouched_file(config), cluster, {seen.latest, seen.lost_change}));
+  Latest copy = seen.latest;
+  copy.branch = copy.vouched_branch.value_or(copy.branch);
+  TRY(write_latest(vouched_file(config), cluster, {copy, seen.lost_change}));
   return write_latest(latest_file(config), cluster, {seen.latest});
 }
 
-// The copy counts only beside the file that operators delete. Of what an older command has written
-// there, only further changes on the same branch need nobody's word.
+// The copy counts only beside the file that operators delete. A later change that an older
+// command has written there exposes strays like any other, but vouches for no `recover`.
 Result<> add_latest(const Path& config, ClusterId cluster, Seen& seen) {
   const auto shared = TRY(read_latest(latest_file(config), cluster));
   if (!shared) return {};
@@ -77,8 +79,11 @@ Result<> add_latest(const Path& config, ClusterId cluster, Seen& seen) {
   if (!copy) return {};
   seen.latest_is_copied = copy->latest == shared->latest;
   seen.lost_change = copy->lost_change;
-  if (shared->latest.branch != copy->latest.branch || shared->latest.saved < copy->latest.saved)
+  if (shared->latest.saved < copy->latest.saved) {
     seen.latest = copy->latest;
+  } else if (shared->latest.branch != copy->latest.branch) {
+    seen.latest.vouched_branch = copy->latest.branch;
+  }
   return {};
 }
 

@@ -131,13 +131,14 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
                                               : trust_.take_report_request(reply.nonce);
   if (!sent && !inquired && !trust_.take_inquiry(reply)) return std::nullopt;
   const auto before = std::pair{trust_.revision(), scopes_};
-  const bool stray = trust_.is_stray(reply);
-  if (trust_.yield_to(reply)) {
+  const ServerId expected = asked ? asked->server : 0;
+  if (trust_.yield_to(reply, expected)) {
     // Those were counts of another history, and any directory of this one is to take their place.
     home_.changes = 0;
     for (Edition& other : others_) other.changes = 0;
   }
-  Receipt receipt{.verdict = trust_.admit(reply, asked ? asked->server : 0, received),
+  const bool stray = trust_.is_stray(reply);
+  Receipt receipt{.verdict = trust_.admit(reply, expected, received),
                   .stray = stray && reply.own_scopes};
   receipt.exposed = !stray && trust_.exposes_giver(reply, received);
   home_.hear(reply);

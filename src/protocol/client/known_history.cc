@@ -14,6 +14,24 @@ const ChangeHistory* history_in(const HostReply& reply) {
   return reply.directory && reply.directory->history ? &*reply.directory->history : nullptr;
 }
 
+// What two histories that differ show of the place where they part.
+enum class HowParted : uint8_t {
+  unknown,       // it is older than the branches of one of them
+  one_resumed,   // and the other went on unbroken
+  both_resumed,  // only their epochs say which was first, and those go by wall clocks
+};
+
+HowParted how_parted(const std::vector<Branch>& a, const std::vector<Branch>& b) {
+  if (a.empty() || b.empty()) return HowParted::unknown;
+  const auto common = std::ranges::find_first_of(a, b);
+  if (common == a.end())
+    return a.front().from == 0 && b.front().from == 0 ? HowParted::both_resumed
+                                                      : HowParted::unknown;
+  const auto [in_a, in_b] = std::mismatch(common, a.end(), std::ranges::find(b, *common), b.end());
+  const bool both = in_a != a.end() && in_b != b.end() && in_a->from == in_b->from;
+  return both ? HowParted::both_resumed : HowParted::one_resumed;
+}
+
 }  // namespace
 
 bool KnownHistory::needs_directory_of(const HostReply& reply) const {
@@ -31,7 +49,18 @@ KnownHistory::Kinship KnownHistory::kinship_of(const HostReply& reply) const {
   if (!theirs->lacks(history_)) return Kinship::holds;
   if (!theirs->prevails(history_)) return Kinship::stray;
   // A `recover` goes on from above every count, so the host has nothing to take back.
-  return theirs->forced_in > history_.forced_in ? Kinship::holds : Kinship::prevails;
+  if (theirs->forced_in > history_.forced_in) return Kinship::holds;
+  const HowParted parted = how_parted(theirs->branches, history_.branches);
+  const bool shown =
+      parted == HowParted::one_resumed ||
+      (parted == HowParted::both_resumed && (!used_ || theirs->saved >= history_.saved));
+  return shown ? Kinship::prevails : Kinship::stray;
+}
+
+void KnownHistory::hear_member(const HostReply& reply, uint64_t saved_changes) {
+  const ChangeHistory* theirs = history_in(reply);
+  if (theirs != nullptr && theirs->may_lack(history_) && theirs->saved >= saved_changes)
+    history_ = {};
 }
 
 void KnownHistory::follow(const HostReply& reply, bool later) {

@@ -129,7 +129,8 @@ bool Trust::is_stray(const HostReply& reply) const {
                                                  : kinship == KnownHistory::Kinship::stray;
 }
 
-bool Trust::yield_to(HostReply& reply) {
+bool Trust::yield_to(HostReply& reply, ServerId asked) {
+  if (asked != 0 && asked == reply.server) known_.hear_member(reply, memory_.saved_changes);
   if (known_.kinship_of(reply) != KnownHistory::Kinship::prevails) return false;
   // The server may have counted only the changes that it took to be common.
   const ChangeHistory& history = reply.directory.value().history.value();
@@ -142,6 +143,7 @@ bool Trust::yield_to(HostReply& reply) {
 
 void Trust::note_vote(const HostReply& reply, LocalTime now) {
   if (reply.offer != Offer::time) return;
+  if (ready_) known_.note_use();
   giver_ = {reply.changes, reply.steered() ? std::optional{now} : std::nullopt};
 }
 

@@ -206,8 +206,8 @@ class Trust {
   void note_layout(const HostReply& reply);
   bool is_stray(const HostReply& reply) const;
   // Goes over to the reply's history, if that shows that the host has gone by the strays'. It comes
-  // before `admit`.
-  bool yield_to(HostReply& reply);
+  // before `admit`, and has the same `asked`.
+  bool yield_to(HostReply& reply, ServerId asked);
   void note_vote(const HostReply& reply, LocalTime now);
   // True, once, if this admitted reply shows that the last vote was a stray's.
   bool exposes_giver(const HostReply& reply, LocalTime now);

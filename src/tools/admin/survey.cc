@@ -179,8 +179,8 @@ std::optional<std::set<std::string>> Survey::unvouched() const {
     left_out.erase(member.address.text());
     left_out.erase(member.wan_address.text());
   }
-  const bool broken =
-      history.forced_in > latest_.branch || (lacks(history, latest_) && !left_out.empty());
+  const bool broken = history.forced_in > latest_.vouched_branch.value_or(latest_.branch) ||
+                      (lacks(history, latest_) && !left_out.empty());
   return broken ? std::optional(left_out) : std::nullopt;
 }
 

@@ -28,6 +28,8 @@ struct Latest {
   std::set<std::string> addresses;  // of its members, whose names a stray may share
   uint64_t saved = 0;               // changes
   Epoch branch = 0;                 // of the last of those
+  // An earlier one, if only an older command has seen `branch`. A `recover` since needs a word.
+  std::optional<Epoch> vouched_branch;
 
   static Latest of(const ClusterView& view);  // one with a steerer
   bool is_lacking_in(const ClusterView& view) const;
