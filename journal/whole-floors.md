@@ -33,7 +33,8 @@ The trial made a floor whole only by a claim, and voided all floors at every cha
 | A steerer of 0.7.0 begins the era, and records no date | The voters keep the date | Their records of 0.7.0 lack it too. |
 | | **The gain counts from the floor** | Chosen. It assumes only that a backup wasn't taken in a long cut, and only until the upgrade ends. |
 | `recover` gives up a site's outsider | Void nothing, if the rest are a quorum | Unsafe. Of five servers and an outsider, two and the outsider can commit a frame that three of the five miss. |
-| | **The table keeps the list as it was** | Chosen. An older release that drops the field only makes the scope ask. |
+| | Strike it, and keep the list as it was in a new field | Built, and taken out: 0.7.0 [refuses a table with a new field](bugs/upgrades/new-field-in-the-table-stops-frames.md). |
+| | **Strike nobody off a list that keeps its quorum** | Chosen. The change then ends as after an ordinary removal. |
 
 A change of voters now voids floors only if it ends without a quorum of whole ones.
 

@@ -27,7 +27,6 @@ byte voters = 7;
 byte old;
 byte given_up;
 byte copy;
-byte unstruck, unstruck_given_up;
 
 /* The disks. */
 byte floor[N];
@@ -61,12 +60,11 @@ inline choose_quorum() {
 inline join() {
   told = copy;
   for (v : 0 .. N - 1) { told = (has(set, v) && floor[v] > told -> floor[v] : told) }
-  whole = quorum(LIST, set & wholes(given_up)) ||
-          (unstruck != 0 && quorum(unstruck, set & old & wholes(unstruck_given_up)));
+  whole = quorum(LIST, set & wholes(given_up));
   assert(!whole || told == frames);
   assert(!(GOAL == whole_after_a_loss && whole && frames > 0 && losses == 2 && set == 3 &&
            whole_since[0] > 0 && whole_since[1] > 0));
-  assert(!(GOAL == whole_after_a_strike && whole && unstruck != 0 && frames > 0));
+  assert(!(GOAL == whole_after_a_strike && whole && old != 0 && given_up != 0 && frames > 0));
   assert(!(GOAL == new_voters_are_whole && whole && old == 0 && voters == 8 && frames > 0))
 }
 
@@ -93,9 +91,7 @@ inline end_change(is_whole_now) {
   given_up = (is_whole_now -> 0 : generation);
 #endif
   generation++;
-  old = 0;
-  unstruck = 0;
-  unstruck_given_up = 0
+  old = 0
 }
 
 inline maybe_end_change(is_whole_now) {
@@ -163,18 +159,11 @@ end:
       :: (old & set) == set || set == 15 ->
         set = (set == 15 -> old : set);
         printf("the operator strikes %d off the old list\n", set);
-        if
-        :: unstruck == 0 && quorum(old, old & ~set) -> unstruck = old; unstruck_given_up = given_up
-        :: else
-        fi;
         generation++;
-#ifdef QUORUM_OF_THE_REST_IS_ENOUGH
-        given_up = (unstruck != 0 -> given_up : generation);
-#else
+#ifndef STRIKE_KEEPS_THE_FLOORS
         given_up = generation;
 #endif
-        old = old & ~set;
-        unstruck = (old == 0 -> 0 : unstruck)
+        old = old & ~set
       :: else
       fi; done() }
   od

@@ -409,16 +409,6 @@ TEST_F(WholeFloors, NoneIsWholeOnceOtherVotersWereGivenUp) {
   EXPECT_FALSE(are_whole({0, 1, 2}));
 }
 
-TEST_F(WholeFloors, WhatRecoverLeftOfAListMustBeAQuorumOfItAsItWas) {
-  for (const size_t n : {0, 1, 2}) voter(n).keeps_floor();
-  entry.electorate.old = entry.electorate.voters;
-  entry.unstruck = FloorKeepers::of(entry.electorate);
-  entry.unstruck->list.outsider = 99;
-  entry.electorate.generation = entry.electorate.given_up = {1, 2};
-  EXPECT_FALSE(are_whole({0, 1}));
-  EXPECT_TRUE(are_whole({0, 1, 2}));
-}
-
 TEST_F(WholeFloors, ADiskOfAnOlderReleaseIsWholeIfItHasAFloor) {
   EXPECT_TRUE(Voter({kKey, claimant->electorate(), {.era = kEra}}, 1).whole());
   EXPECT_FALSE(Voter({kKey, claimant->electorate()}, 1).whole());

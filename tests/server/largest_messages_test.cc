@@ -148,20 +148,17 @@ class LargestTable : public testing::Test {
     for (ScopeEntry& entry : configuration.scopes.entries) {
       ScopeEntry full = entry;
       full.electorate = full.last = {{}, {ids(1)}, {ids(1)}};
-      full.unstruck = {{ids(1)}};
       full = fullest(full);
-      full.unstruck = FloorKeepers::of(entry.electorate);
+      full.floor.leased_until.reset();
       full.key = entry.key;
       full.electorate = entry.electorate;
       full.last = {};
-      if (!after_recover) full.unstruck.reset();
       entry = full;
     }
     EXPECT_LE(quorum::Membership(configuration).pieces().size(), kMostPieces);
   }
 
   quorum::Configuration configuration;
-  bool after_recover = false;
 };
 
 TEST_F(LargestTable, IsNotCrowdedWhileTheWholeOfTheLargestRosterIsReplaced) {
@@ -178,7 +175,6 @@ TEST_F(LargestTable, IsNotCrowdedWhileTheWholeOfTheLargestRosterIsReplaced) {
 TEST_F(LargestTable, CanBeFetchedHoweverManyChangesNeverEnd) {
   for (size_t turn = 0; turn < 8; ++turn) replace_all(turn);
   EXPECT_GE(encoded_size(configuration.scopes), kCrowdedTable);
-  after_recover = true;
   replace_all(8);
 }
 

@@ -205,10 +205,20 @@ TEST_F(Registering, AListIsKeptAsItWasIfRecoverLeavesAQuorumOfIt) {
   revise();
   give_up_voters(table, mapped(std::vector{"a3", "b2", "c1", "c2", "c3", "d1"}, id_of),
                  {epoch, ++sequence});
-  EXPECT_EQ(entry("a").unstruck.value().list, before.voters);
-  revise({report("a")});
-  EXPECT_FALSE(entry("a").unstruck);
+  EXPECT_EQ(entry("a").electorate.old, before.voters);
   EXPECT_EQ(entry("a").electorate.given_up, Generation{});
+  revise({report("a")});
+  EXPECT_EQ(entry("a").electorate.given_up, Generation{});
+}
+
+TEST_F(Registering, TheTableTakesNoPartOfAFloorThatTheLastReleaseLacks) {
+  revise();
+  ScopeReport leased = report("a");
+  leased.floor = {.era = frame.era, .saved_horizon = frame.horizon};
+  const ScopeFloor known = leased.floor;
+  leased.floor.leased_until = frame.horizon;
+  revise({leased});
+  EXPECT_EQ(encode(entry("a").floor), encode(known));
 }
 
 TEST_F(Registering, ARegisterThatHasGoneBackOvertakesItsVoters) {

@@ -116,11 +116,10 @@ void give_up_voters(ScopeTable& table, const std::vector<ServerId>& down, Genera
   for (ScopeEntry& entry : table.entries) {
     VoterList left = entry.electorate.old.without(down);
     if (left.all().size() == entry.electorate.old.all().size()) continue;
-    // Release 0.6.0 takes no table with a field that it doesn't know.
-    if (table.upgraded && !entry.unstruck && entry.electorate.old.is_quorum(left.all()))
-      entry.unstruck = FloorKeepers::of(entry.electorate);
+    std::vector<ServerId> members = left.all();
+    std::erase_if(members, [&](ServerId voter) { return table.find_former(voter) != nullptr; });
+    if (table.upgraded && entry.electorate.old.is_quorum(members)) continue;
     entry.electorate.old = std::move(left);
-    if (!entry.electorate.joint()) entry.unstruck.reset();
     entry.electorate.generation = entry.electorate.old_since = entry.electorate.given_up = next;
   }
 }

@@ -19,7 +19,8 @@ inline constexpr size_t kCrowdedTable = size_t{128} << 10;
 void follow_roster(ScopeTable& table, const Roster& roster, Generation next);
 
 // Takes servers that an operator has vouched to be down off the old lists, so that the others can
-// end those changes.
+// end those changes. A quorum of a shorter list may miss frames, so that voids the floors. A list
+// of which members are still a quorum therefore stays as it is.
 void give_up_voters(ScopeTable& table, const std::vector<ServerId>& down, Generation next);
 
 }  // namespace sc

@@ -40,13 +40,20 @@ class Teller {
       const bool offered = reply.offer == Offer::time && era == reply.era;
       if (!leased && !(time.estimate && (offered || (service.own_scopes && by_itself)))) continue;
       give(scope, time, leased, anchor, received, now.ticks, reply);
-      if (takes_leases) reply.times[scope].unbroken_since = time.unbroken_since;
-      if (!takes_leases && time.former_era) reply.times[scope].own_era = time.former_era;
+      add_lineage(time, takes_leases, reply.times[scope]);
       if (leased) shared = era;
     }
   }
 
  private:
+  static void add_lineage(const ScopeTime& time, bool takes_leases, ScopeAnswer& told) {
+    if (takes_leases) {
+      told.unbroken_since = time.unbroken_since;
+    } else if (time.former_era) {
+      told.own_era = time.former_era;
+    }
+  }
+
   void give(Scope scope, const ScopeTime& time, bool leased, bool anchor, LocalTime received,
             LocalTime now, HostReply& reply) const {
     const Rates& rates = rates_[scope];
