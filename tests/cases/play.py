@@ -33,6 +33,7 @@ LONG_CASES = {
 # Whether the flood is strong enough to set their scene depends on the machine.
 FLOODS = {"flood_onset", "flood_past_five_ms"}
 OPEN = tomllib.loads((HERE / "open.toml").read_text())
+MEANT = tomllib.loads((HERE / "meant.toml").read_text())
 
 
 def environment() -> dict[str, str]:
@@ -84,6 +85,12 @@ def is_known_failure(case: Path, output: str) -> bool:
     )
 
 
+def unmeant(case: Path, output: str) -> set[str]:
+    """The kinds of trouble that kit/verdicts.py saw, and that the case's scene doesn't mean."""
+    seen = re.findall(r"(?m)^SEEN (\w+):", output)
+    return {kind for kind in seen if case.stem not in MEANT[kind]}
+
+
 def play(case: Path, control: bool) -> tuple[str, str]:
     """Gives the outcome, and all that the case printed."""
     limit = ["timeout", "--kill-after=5", str(timeout_s(case))]  # a sandbox ignores SIGTERM
@@ -117,6 +124,8 @@ def main() -> int:
             outcome = "wrong"
         elif outcome == "wrong":
             outcome = "wrong in a way that open.toml doesn't name"
+    if trouble := unmeant(case, output):
+        outcome = f"with {' and '.join(sorted(trouble))}, which meant.toml doesn't list"
     print(f"{output}\nEnded {outcome}, and must end {' or '.join(sorted(wanted))}")
     may_set_no_scene = not options.control and case.stem in {*FLOODS, *OPEN["sometimes"]}
     if outcome == "no scene" and (may_set_no_scene or not options.alone):
