@@ -63,7 +63,7 @@ TEST_P(Dissent, ItNarrowsAsFastAsTheTimeMaySlew) {
   run(1s);
   const Duration first = half_width();
   EXPECT_EQ(run(20s).growth, 0);
-  EXPECT_NEAR((first - half_width()) / 1us, 10 * kEra.slew_ppm, 100);
+  EXPECT_NEAR((first - half_width()) / 1.0us, 10 * kEra.slew_ppm, 100);
   EXPECT_TRUE(in_order_with_old_spans(Scope::site));
   run(36s);
   EXPECT_LT(half_width(), kHealthyWidth);

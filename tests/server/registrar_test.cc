@@ -151,7 +151,8 @@ TEST_F(Registering, VotersThatAreGivenUpLeaveTheRestToHandOver) {
   revise();
   set_members({"b1", "b2"});
   revise();
-  give_up_voters(table, {id_of("a1"), id_of("a2"), id_of("a3")}, {epoch + 1, 1});
+  give_up_voters(table, mapped(std::vector{"a1", "a2", "a3", "c1", "c2", "c3", "d1"}, id_of),
+                 {epoch + 1, 1});
   EXPECT_THAT(entry("r").electorate.old.servers, servers({"b1", "b2"}));
   EXPECT_EQ(entry("r").electorate.generation.epoch, epoch + 1);
   EXPECT_TRUE(entry("a").electorate.ended());

@@ -14,6 +14,7 @@ namespace sc {
 inline uint32_t share_in_digest(ServerId server) { return static_cast<uint32_t>(Random{server}()); }
 
 // Whether that is the digest of at most so many of these servers, none of which is `stays`.
+// NOLINTNEXTLINE(misc-no-recursion): it goes `most` deep
 inline bool is_digest_of_others(uint32_t digest, std::span<const ServerId> servers, ServerId stays,
                                 int most) {
   if (digest == 0) return true;

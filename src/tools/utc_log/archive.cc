@@ -176,22 +176,28 @@ bool Archive::is_a_copy(const std::string& server, std::span<const Logged> entri
   });
 }
 
+namespace {
+
+// The last entry up to that time, and the first after it.
+template <class Entry>
+std::span<const Entry> entries_around(const std::vector<Entry>& entries, ClusterTime time) {
+  const auto next = std::ranges::upper_bound(entries, time, {}, &UtcOffset::at);
+  return {next == entries.begin() ? next : next - 1, next == entries.end() ? next : next + 1};
+}
+
+}  // namespace
+
 std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& logs,
                                                  ClusterTime stamp) {
   Candidate found{{.timescale = logs.first}};
   Evidence& evidence = found.evidence;
   const ClusterTime time = stamp - kDelay;
-  const auto entries_around = [time](const Series& series) {
-    const auto next = std::ranges::upper_bound(series.offsets, time, {}, &UtcOffset::at);
-    return std::span(next == series.offsets.begin() ? next : next - 1,
-                     next == series.offsets.end() ? next : next + 1);
-  };
   ClusterTime withdrawn = ClusterTime::min();  // a server that was down has not logged that
   // An entry is by a base span, which holds the time after a later resume, but not before one.
   const auto reaches = [stamp](const Logged& entry) { return stamp >= entry.unbroken_since; };
   Duration closest = kReach;
   for (const auto& [server, series] : logs.second) {
-    for (const Logged& entry : entries_around(series)) {
+    for (const Logged& entry : entries_around(series.offsets, time)) {
       if (reaches(entry)) closest = std::min(closest, abs(entry.at - time));
       withdrawn = std::max(withdrawn, withdrawal_by(entry, time));
       Duration& nearest = entry.at <= time ? found.before : found.after;
@@ -202,11 +208,11 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
   const Duration reach = std::min(closest + kGap, kReach);
   std::vector<UtcOffset> by_server;
   for (const auto& [server, series] : logs.second) {
-    if (is_a_copy(server, entries_around(series), logs)) continue;
+    if (is_a_copy(server, entries_around(series.offsets, time), logs)) continue;
     evidence.real_per_cluster = series.real_per_cluster;
     std::array<UtcOffset, 2> around;
     size_t count = 0;
-    for (const Logged& entry : entries_around(series)) {
+    for (const Logged& entry : entries_around(series.offsets, time)) {
       if (abs(entry.at - time) > reach || !entry.known() || entry.at < withdrawn || !reaches(entry))
         continue;
       around.at(count) = offset_of_stamp(entry, stamp, series.real_per_cluster);
