@@ -62,37 +62,37 @@ TEST(Strays, ThatHaveMadeMoreChangesCaptureNoNewHost) {
 TEST(Strays, CaptureNoHostWhoseClusterHasRebootedSinceTheyDid) {
   for (const bool and_changed : {false, true}) {
     TwoHistories world;
-    world.set(world.cluster(), {6, 6, 3000}, {{{100, 0}}});
-    if (and_changed) world.set(world.cluster(), {8, 8, 3000}, {{{100, 0}, {3000, 6}}});
-    world.reach(world.strays(), false);
+    TwoHistories::set(world.cluster(), {6, 6, 3000}, {{{100, 0}}});
+    if (and_changed) TwoHistories::set(world.cluster(), {8, 8, 3000}, {{{100, 0}, {3000, 6}}});
+    TwoHistories::reach(world.strays(), false);
     world.start_hosts();
     world.run(2s);
-    world.reach(world.strays(), true);
+    TwoHistories::reach(world.strays(), true);
     world.restart(world.hosts[0]);
     EXPECT_TRUE(healthy(world.run(100s)));
-    world.reach(world.cluster(), false);
+    TwoHistories::reach(world.cluster(), false);
     EXPECT_EQ(world.run(100s).wrong, 0);
   }
 }
 
 TEST(Strays, WhoseLastBranchesAreAllLaterThanTheHostsChangeGiveItNoTime) {
   TwoHistories world;
-  world.set(world.strays(), {30, 30, 2002}, {{{2000, 10}, {2001, 15}, {2002, 20}}});
-  world.reach(world.strays(), false);
+  TwoHistories::set(world.strays(), {30, 30, 2002}, {{{2000, 10}, {2001, 15}, {2002, 20}}});
+  TwoHistories::reach(world.strays(), false);
   world.start_hosts();
   world.run(2s);
-  world.reach(world.strays(), true);
+  TwoHistories::reach(world.strays(), true);
   EXPECT_TRUE(healthy(world.run(100s)));
 }
 
 // Their replies have no directory, and name no branch.
 TEST(Strays, AtTheAddressesOfAHostsServersGiveItNoTime) {
   TwoHistories world;
-  world.set(world.cluster(), {6, 6, 3000}, {{{100, 0}}});
-  world.reach(world.strays(), false);
+  TwoHistories::set(world.cluster(), {6, 6, 3000}, {{{100, 0}}});
+  TwoHistories::reach(world.strays(), false);
   world.start_hosts();
   world.run(2s);
-  world.set(world.cluster(), {30, 30, 2000}, {{{2000, 0}}});
+  TwoHistories::set(world.cluster(), {30, 30, 2000}, {{{2000, 0}}});
   for (FakeServer& server : world.cluster()) {
     Roster theirs = *server.own_roster;
     theirs.version = 2030;
@@ -107,10 +107,10 @@ TEST(Strays, LoseTheirHostsToTheHistoryThatPrevails) {
     TwoHistories world;
     // If they share no branch, only the count bears the epochs out.
     const uint64_t changes = forks.last.size() == 2 ? 30 : 4;
-    world.set(world.strays(), {changes, changes, 2000}, forks);
+    TwoHistories::set(world.strays(), {changes, changes, 2000}, forks);
     world.mislead_hosts();
     EXPECT_EQ(world.spans(), 0);
-    world.reach(world.cluster(), true);
+    TwoHistories::reach(world.cluster(), true);
     EXPECT_EQ(world.run(5s).wrong, 0);
     EXPECT_TRUE(healthy(world.run(5s)));
   }
@@ -118,32 +118,32 @@ TEST(Strays, LoseTheirHostsToTheHistoryThatPrevails) {
 
 // The hosts have the cluster's time before they first reach the strays.
 void expect_hosts_to_stay(TwoHistories& world) {
-  world.reach(world.strays(), false);
+  TwoHistories::reach(world.strays(), false);
   world.start_hosts();
   world.run(2s);
-  world.reach(world.strays(), true);
+  TwoHistories::reach(world.strays(), true);
   world.restart(world.hosts[0]);
   EXPECT_TRUE(healthy(world.run(100s)));
 }
 
 TEST(Strays, WhoseWallClocksAreSlowTakeNoHostByTheirEarlierEpoch) {
   TwoHistories world;
-  world.set(world.strays(), {1, 1, 50}, {{{50, 0}}});
+  TwoHistories::set(world.strays(), {1, 1, 50}, {{{50, 0}}});
   expect_hosts_to_stay(world);
 }
 
 TEST(Strays, ThatPartedBeforeTheClustersLastBranchesTakeNoHost) {
   TwoHistories world;
-  world.set(world.cluster(), {9, 9, 3002}, {{{3000, 6}, {3001, 7}, {3002, 8}}});
+  TwoHistories::set(world.cluster(), {9, 9, 3002}, {{{3000, 6}, {3001, 7}, {3002, 8}}});
   expect_hosts_to_stay(world);
 }
 
 TEST(Strays, AreNotAHostsOwnServersAfterManyRebootsThatItMissed) {
   TwoHistories world;
-  world.reach(world.strays(), false);
+  TwoHistories::reach(world.strays(), false);
   world.start_hosts();
   world.run(2s);
-  world.set(world.cluster(), {9, 9, 3002}, {{{3000, 6}, {3001, 7}, {3002, 8}}});
+  TwoHistories::set(world.cluster(), {9, 9, 3002}, {{{3000, 6}, {3001, 7}, {3002, 8}}});
   for (FakeServer& server : world.cluster()) {
     Roster later = *server.own_roster;
     later.version = 3009;
@@ -154,17 +154,17 @@ TEST(Strays, AreNotAHostsOwnServersAfterManyRebootsThatItMissed) {
 
 TEST(Strays, OfALaterEpochLeaveNoSpanWithAHostThatHearsOfTheChange) {
   TwoHistories world;
-  world.set(world.strays(), {0, 0, 2000}, {});
+  TwoHistories::set(world.strays(), {0, 0, 2000}, {});
   world.mislead_hosts();
   EXPECT_EQ(world.spans(), 0);
-  world.reach(world.cluster(), false);
+  TwoHistories::reach(world.cluster(), false);
   EXPECT_EQ(world.run(100s).wrong, 0) << "the host has not forgotten";
 }
 
 TEST(Strays, ThatSteerOnAfterARecoverLeaveNoSpanEither) {
   TwoHistories world;
-  world.set(world.strays(), {0, 0, 2000}, {});
-  world.set(world.cluster(), {3001, 3001, 3000}, {{{3000, 0}}, 3000});
+  TwoHistories::set(world.strays(), {0, 0, 2000}, {});
+  TwoHistories::set(world.cluster(), {3001, 3001, 3000}, {{{3000, 0}}, 3000});
   for (FakeServer& server : world.strays()) server.last_frame = world.truth() + 1h;
   world.mislead_hosts();
   EXPECT_EQ(world.spans(), 0);
@@ -172,14 +172,14 @@ TEST(Strays, ThatSteerOnAfterARecoverLeaveNoSpanEither) {
 
 TEST(Strays, ThatAreOnlyBehindLeaveTheirSpan) {
   TwoHistories world;
-  world.set(world.strays(), {0, 0, 100}, {});
+  TwoHistories::set(world.strays(), {0, 0, 100}, {});
   world.mislead_hosts();
   EXPECT_EQ(world.spans(), kHosts);
 }
 
 TEST(Strays, LeaveTheirSpanToAClusterThatHasNoOtherTime) {
   TwoHistories world;
-  world.set(world.strays(), {0, 0, 2000}, {});
+  TwoHistories::set(world.strays(), {0, 0, 2000}, {});
   for (FakeServer& server : world.cluster()) {
     server.has_time = false;
     server.outage.cause = Outage::Cause::time_lost;

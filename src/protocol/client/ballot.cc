@@ -147,14 +147,7 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
   const Staying staying = choose();
   if (const auto& directory = reply.directory) {
     receipt.listed = staying.has_value();
-    if (staying) adopt(reply, *directory, *staying);
-    if (!directory->servers.empty() && reply.roster_saved())
-      trust_.on_floor({directory->site, directory->floor, reply.roster_version});
-    if (staying && directory->site == site_) trust_.compare(*directory, seeds);
-    if (seed) trust_.hear_seed(*seed);
-    trust_.take_report(directory->seeds, seeds, sent, received, most_seeds_to_ask(reply));
-    if (reply.roster_version == home_.roster_version || home_.precedes_roster_of(reply))
-      trust_.on_newest(*directory);
+    take_directory(reply, *directory, staying, seeds, seed, sent, received);
   }
   receipt.verdict = trust_.admit_scopes(reply, receipt.verdict, scopes_, received);
   Voter* voter = asked ? find_in(voters_, reply.nonce, &Voter::nonce) : nullptr;
@@ -172,6 +165,20 @@ std::optional<Ballot::Receipt> Ballot::receive(HostReply& reply, LocalTime recei
       receipt.verdict == Verdict::used && (reading_ ? trust_.takes_votes() : trust_.ready());
   if (receipt.usable) cast(*voter, reply, received, receipt);
   return receipt;
+}
+
+void Ballot::take_directory(const HostReply& reply, const Directory& directory,
+                            const Staying& staying, std::span<const Address> seeds,
+                            std::optional<Address> seed, std::optional<LocalTime> sent,
+                            LocalTime received) {
+  if (staying) adopt(reply, directory, *staying);
+  if (!directory.servers.empty() && reply.roster_saved())
+    trust_.on_floor({directory.site, directory.floor, reply.roster_version});
+  if (staying && directory.site == site_) trust_.compare(directory, seeds);
+  if (seed) trust_.hear_seed(*seed);
+  trust_.take_report(directory.seeds, seeds, sent, received, most_seeds_to_ask(reply));
+  if (reply.roster_version == home_.roster_version || home_.precedes_roster_of(reply))
+    trust_.on_newest(directory);
 }
 
 // Asking the seeds is quicker than a later report, and a program waits for a remote read.

@@ -194,6 +194,9 @@ class Ballot {
   bool servers_disprove_floor(SiteId site) const;
   // True if this reply is the first to do so, by its round trip or by its server's word.
   bool disproves_floor(Voter& voter, const HostReply& reply, LocalTime received);
+  void take_directory(const HostReply& reply, const Directory& directory, const Staying& staying,
+                      std::span<const Address> seeds, std::optional<Address> seed,
+                      std::optional<LocalTime> sent, LocalTime received);
   size_t most_seeds_to_ask(const HostReply& reply) const;
   void adopt(const HostReply& reply, const Directory& directory,
              const std::vector<ServerId>& staying);

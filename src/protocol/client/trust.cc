@@ -66,8 +66,8 @@ HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) co
   const auto its = std::ranges::find(layouts_, reply.roster_version, &Layout::roster_version);
   if (its == layouts_.end()) return rest;
   const ScopeServers& newest = memory_.home_servers;
-  const uint32_t lost = its->servers.site - newest.site;
-  if (!is_digest_of_others(lost, its->listed, reply.server, kMostLostServers)) return rest;
+  const uint32_t lost_digest = its->servers.site - newest.site;
+  if (!is_digest_of_others(lost_digest, its->listed, reply.server, kMostLostServers)) return rest;
   if (!compared_ && reply.directory) {
     rest.directory = reply.directory;
     rest.directory->floor = 0ns;
@@ -79,7 +79,7 @@ HostReply Trust::what_a_stray_may_say(const HostReply& reply, ServerId asked) co
   rest.own_scopes = true;
   for (const Scope scope : {Scope::region, Scope::site}) {
     if (!reply.gives(scope) || (memory_.leases && !reply.times[scope].lease) ||
-        (scope == Scope::region && its->servers.region - newest.region != lost))
+        (scope == Scope::region && its->servers.region - newest.region != lost_digest))
       continue;
     rest.times[scope] = reply.times[scope];
     rest.times[scope].own_era = reply.era_of(scope);
