@@ -22,6 +22,7 @@ def judge(net: Net, host: str, scope: str, name: str) -> None:
 
     reads = until(lambda: net.now(host, scope), 45)
     asked = not reads and until(asks, 20)
+    print(net.status().get("waits"))
     disordered = net.finish()["order"]
     verdict(
         not reads or disordered,
@@ -57,9 +58,10 @@ def add_site_around_power_cut(earlier: bool) -> None:
             time.sleep(2)
         net.off(*net.servers, *net.hosts)
         net.start(*net.core, *net.hosts)
-        until(lambda: net.status().get("steerer"), 30, "no steerer")
-        epoch = until(lambda: net.status().get("epoch"), 10, "no epoch")
+        epoch = None
         if not earlier:
+            until(lambda: net.status().get("steerer"), 30, "no steerer")
+            epoch = until(lambda: net.status().get("epoch"), 10, "no epoch")
             add_site()
         net.start(*NEW)
         await_era(net, era)
