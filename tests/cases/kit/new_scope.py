@@ -20,7 +20,7 @@ def judge(net: Net, host: str, scope: str, name: str) -> None:
         waits = net.status().get("waits", [])
         return any(remedy in wait["remedy"] and not wait.get("left_ns") for wait in waits)
 
-    reads = until(lambda: net.now(host, scope), 45)
+    reads = until(lambda: net.now(host, name if scope == "region" else scope), 45)
     asked = not reads and until(asks, 20)
     print(net.status().get("waits"))
     disordered = net.finish()["order"]
