@@ -71,7 +71,8 @@ TEST(UnfinishedAddition, EndsWithoutASilentJoinerIfTheRestAreNoMajority) {
   Unfinished world(3);
   world.recover_amid(AddMember{world[3].member}, {0, 1});
   EXPECT_THAT(world.members(), world.servers({0, 1}));
-  EXPECT_THAT(world.voters(), world.servers({0, 1}));
+  // The members are a quorum of the old list, which so stays whole until they hand over.
+  EXPECT_THAT(world.voters(), world.servers({0, 1, 2}));
 }
 
 }  // namespace
