@@ -50,6 +50,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A second start from old disks lowers the epoch](eras/second-start-from-old-disks-lowers-the-epoch.md)
 - [Starting the servers before the agents left all hosts wide](eras/servers-before-agents-stay-wide.md)
 - [Servers forgot, capped or miscounted the clocks that showed theirs to be slow](eras/servers-forget-other-clocks.md)
+- [Skewed wall clocks made the era fall](eras/skewed-wall-clocks-make-the-era-fall.md)
 - [A slow host kept restarted servers from making frames](eras/slow-host-holds-restarted-servers.md)
 - [A restore went by the servers' wall clocks alone](eras/slow-wall-clocks-after-a-restore.md)
 - [A stale host made restored servers drop their lead](eras/stale-host-voids-backups-lead.md)
@@ -57,11 +58,13 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A host that counted as rebooted read again](eras/too-wide-host-reads-again.md)
 - [`--trust-wall-clocks` was taken on the files from `init`](eras/trust-wall-clocks-on-init-disks.md)
 - [`recover --trust-hosts` held back a new era](eras/trusting-the-hosts-holds-back-an-era.md)
+- [Two copies of a corrupt file dated an era](eras/two-copies-of-a-corrupt-file-date-the-era.md)
 - [A word skipped the hosts' files](eras/word-beside-a-slow-clock.md)
 
 ## feeds
 
 - [Any local user could keep the agent from starting](feeds/clockbound-lock.md)
+- [Closed streams ended the segments' watcher](feeds/closed-streams-end-the-watcher.md)
 - [A local user could hide a server from the agent beside it](feeds/local-user-hides-server-from-ntp.md)
 - [Any local user could silence the agent's NTP](feeds/ntp-local-user.md)
 - [A reload ended the segments' watcher](feeds/reload-ends-the-watcher.md)
@@ -79,6 +82,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Corrected coordinates stayed unused](floors/corrected-coordinates-stay-unused.md)
 - [A host that had changed sites missed a corrected floor](floors/corrected-floor-unseen-after-failover.md)
 - [A floor that had been disproved was used again](floors/disproved-floor-is-used-again.md)
+- [Emptied disks brought a disproved floor back](floors/emptied-disks-bring-a-disproved-floor-back.md)
 - [At a large site, a plain freeze could cost the floor](floors/freeze-costs-the-floor-at-a-large-site.md)
 - [A host ignored a corrected floor](floors/host-ignores-corrected-floor.md)
 - [Hosts used a floor that the servers had disproved](floors/hosts-use-a-floor-that-servers-disproved.md)
@@ -113,12 +117,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [One site's wrong hosts set the time, though most of all hosts were sound](handbacks/one-sites-wrong-hosts-set-the-time.md)
 - [One wide host of three widens the cluster](handbacks/one-stale-host-widens-cluster.md)
 - [Outvoted hosts set the site's scope](handbacks/outvoted-hosts-set-the-site-scope.md)
+- [Outvoted hosts won the next vote](handbacks/outvoted-hosts-win-the-next-vote.md)
 - [Paused servers count only the first hosts' votes](handbacks/paused-servers-count-only-the-first-hosts.md)
 - [Recovery takes longer than 3 s at long periods](handbacks/reboots-between-long-frames.md)
 - [The new schedule brought two wrong answers back](handbacks/schedule-brings-back-few-near-hosts.md)
 - [The simulator called a wait needless that was not](handbacks/seed-64010265.md)
 - [A server forgot a time that it had only just got](handbacks/server-forgets-new-time.md)
 - [Copies of one running machine have one vote](handbacks/snapshot-clones-have-one-vote.md)
+- [Sound hosts gave up their spans for a vote of jumped ones](handbacks/sound-hosts-give-up-their-spans.md)
 - [Three wrong hosts of twelve stayed wrong](handbacks/three-wrong-hosts-of-twelve-stay-wrong.md)
 - [Two wrong hosts outvoted eight sound ones](handbacks/two-near-hosts-outvote-eight.md)
 - [Two wrong hosts of three set the servers' time](handbacks/two-wild-hosts-set-stepped-servers.md)
@@ -167,6 +173,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [The manual's steps left the daemons' configuration unreadable](installation/strict-umask-stops-daemons.md)
 - [A taken side port kept a daemon from starting](installation/taken-side-port-stops-daemons.md)
 - [Two users ran servers on one data folder](installation/two-users-share-one-data-folder.md)
+- [The unit kept a late VMClock from the agent](installation/unit-keeps-a-late-vmclock-away.md)
 - [The units would delete a page or a note in /dev/shm](installation/units-delete-files-in-dev-shm.md)
 - [Daemons aborted on valid input](installation/valid-input-outgrows-its-room.md)
 
@@ -177,6 +184,8 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Two `key rotate add` at once split the keys](keys/concurrent-add-splits-keys.md)
 - [`init` overwrote another cluster's host keys](keys/init-overwrites-host-keys.md)
 - [Remote reads failed while their key file was being copied](keys/key-copy-fails-remote-reads.md)
+- [An error printed a whole key](keys/key-in-the-wrong-variable-is-printed.md)
+- [A key was still printed in two forms](keys/key-is-printed-in-two-more-forms.md)
 - [`key issue` named removed servers as seeds](keys/key-issue-dead-seeds.md)
 - [`member add` handed out retired keys](keys/member-add-revives-retired-keys.md)
 - [A removed server vouched for a folder with retired keys](keys/removed-server-vouches-for-old-keys.md)
@@ -192,6 +201,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`key rotate` found no server after the first ones were replaced](keys/rotation-loses-replaced-servers.md)
 - [A rotation told the operator to give a removed server the new keys](keys/rotation-rekeys-removed-server.md)
 - [Two `init` at once mixed two clusters](keys/two-inits-split-the-keys.md)
+- [Sound values were refused with a false cause](keys/values-as-people-pass-them.md)
 - [`status --watch` went blind after a rotation of keys](keys/watch-goes-blind-after-retire.md)
 
 ## kubernetes
@@ -219,6 +229,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 
 ## ledgers
 
+- [A sound host's first and last events are unlisted](ledgers/a-sound-hosts-first-and-last-events-are-unlisted.md)
 - [A list in `after` was taken for one missing id](ledgers/after-list-is-misread.md)
 - [A list in `after` with tabs or line breaks was taken for one missing id](ledgers/after-list-with-tabs-is-misread.md)
 - [A broken link left half of a transfer in the example's ledger](ledgers/broken-link-halves-a-transfer.md)
@@ -230,13 +241,15 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [An id with a space was taken for a list](ledgers/id-with-a-space-is-taken-for-a-list.md)
 - [`--join` proved an order from rounded reports](ledgers/join-proves-rounded-reports.md)
 - [`order --join` proved a ledger of which one part was never checked](ledgers/join-skips-an-empty-report.md)
+- [The list of a deleted region hides its resume](ledgers/list-of-a-deleted-region-hides-its-resume.md)
+- [A list without its margin proves a false order](ledgers/list-without-its-margin-proves-a-false-order.md)
 - [The manual's own log was refused, or misjudged](ledgers/log-recipe-with-a-limit.md)
 - [A mark beside a title dropped its column](ledgers/marked-header-drops-a-column.md)
 - [A `#` before a quoted title dropped its column](ledgers/marked-quoted-header-drops-a-column.md)
 - [A missing id beside a found one was taken for a list](ledgers/missing-id-beside-found-one-is-a-list.md)
 - [Mixed kinds of event slowed `order` tenfold](ledgers/mixed-events-slow-order.md)
 - [Valid CSV with a note of two lines was refused](ledgers/note-between-spans-is-refused.md)
-- [A quoted note with a number on a line of its own is refused](ledgers/note-with-a-number-is-refused.md)
+- [A quoted note with a number on a line of its own was refused](ledgers/note-with-a-number-is-refused.md)
 - [One id with a space hid every list in `after`](ledgers/odd-id-hides-lists.md)
 - [`order` hung if it couldn't make its threads](ledgers/order-hangs-at-thread-limit.md)
 - [`order` ignored an id's `unique`](ledgers/order-ignores-unique.md)
@@ -252,6 +265,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [`order --stamp-field` related the stamps of two sites](ledgers/stamp-field-relates-two-sites.md)
 - [The zeros of a failed read were taken for a time](ledgers/stamp-field-takes-zeros-for-a-time.md)
 - [Stray quotes beside a line break hid an event](ledgers/stray-quotes-beside-line-break-hide-event.md)
+- [Unnamed stamps get a gap across a resume](ledgers/unnamed-stamps-get-a-gap-across-a-resume.md)
 - [A wide site span hid a contradiction](ledgers/wide-site-hides-contradiction.md)
 - [A window hid a repeated `seq` or id](ledgers/window-hides-repeated-seq.md)
 
@@ -288,7 +302,9 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Under gVisor a read never returned](library/fine-coarse-clock-hangs-reads.md)
 - [A thread's first id ended a process that had no memory](library/first-id-aborts-without-memory.md)
 - [A first remote read outwaits its timeout](library/first-remote-read-outwaits-its-timeout.md)
+- [Go's Close kept the pages mapped](library/go-close-kept-the-pages-mapped.md)
 - [gold could not link the carried library](library/gold-cannot-link-carried-library.md)
+- [Under gVisor, NTP put reads out of order](library/gvisor-counter-follows-slews.md)
 - [A thread that was held up erased its handle's memory of a step](library/held-up-thread-erases-readers-memory.md)
 - [An idle handle counted a covered step twice](library/idle-handle-counts-covered-step-again.md)
 - [A thread's ids fell between two copies of the library](library/ids-fall-between-wheel-and-c-library.md)
@@ -302,9 +318,12 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A merger under `timeout` lost acknowledged events](library/merger-under-timeout-loses-events.md)
 - [A merger whose reader had stalled ignored every signal](library/merger-with-stalled-reader-ignores-sigterm.md)
 - [A jump of the merger's clocks shut out sound writers](library/mergers-jump-shuts-out-sound-writers.md)
+- [Open remote handles stuck, and new ones timed out beside working servers](library/open-remote-handles-stick.md)
 - [Any local user could make a restarted agent blank its page](library/page-read-lock.md)
 - [A library that patchelf had changed crashed the next copy](library/patchelf-crashes-next-copy-of-library.md)
+- [A paused shard kept the other's accounts locked](library/paused-shard-locks-local-accounts.md)
 - [pip packed the old library after a change under `src/`](library/pip-from-a-checkout-keeps-the-old-library.md)
+- [A container read on after an announced migration](library/pod-reads-on-after-a-migration.md)
 - [A pool's thread kept every class loader](library/pooled-thread-keeps-every-class-loader.md)
 - [Closing a Python clock could miss a wait](library/python-close-misses-a-wait.md)
 - [Ctrl-C didn't end Python's remote read](library/python-remote-read-ignores-ctrl-c.md)
@@ -313,13 +332,18 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A Python wait never timed out while `time.monotonic` was frozen](library/python-timeout-never-ends-in-frozen-time.md)
 - [A second Python interpreter broke the first](library/python-two-interpreters.md)
 - [A queue with 30 waits was full](library/queue-full-of-cancelled-waits.md)
+- [Rare remote reads never end their canvass](library/rare-remote-reads-never-end-their-canvass.md)
 - [Writers whose clocks refused stopped the stream for all](library/refused-writers-stop-the-stream.md)
 - [After an agent's restart, its region had an empty name](library/region-name-empty-after-restart.md)
+- [An outage or a shutdown ended a Go program, and stalled a Java one](library/remote-calls-end-go-and-stall-java.md)
+- [A remote id fell below its thread's last](library/remote-id-falls-below-the-threads-last.md)
 - [Remote reads timed out for good once the seeds had been replaced](library/remote-read-stuck-on-dead-seeds.md)
 - [Remote reads in a site's scope timed out while another site stood in](library/remote-site-read-hangs-while-away.md)
 - [A Rust `staticlib` lacked the carried library](library/rust-staticlib-lacks-the-library.md)
 - [A waker's panic hung all later Rust waits](library/rust-waker-panic-hangs-later-waits.md)
 - [A second class loader can't use the jar beside a `noexec` temporary folder](library/second-class-loader-fails-on-read-only-tmp.md)
+- [The example's shard exited when clients piled up](library/shard-exits-when-clients-pile-up.md)
+- [The example's shard said `committed` before the stamp was past](library/shard-says-committed-before-the-stamp-is-past.md)
 - [Short reads cost patient ones the other site](library/short-reads-cost-patient-ones-the-other-site.md)
 - [A small jump made a handle forget what its clocks had done](library/small-jump-erases-readers-memory.md)
 - [A statically linked Go program aborted before `main`](library/static-go-program-aborts-at-start.md)
@@ -328,6 +352,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Stopping the example's merger dropped acknowledged events](library/stopped-merger-drops-acknowledged-events.md)
 - [The stream example held only while all its parts behaved](library/stream-example-trusts-its-peers.md)
 - [Reads that timed out kept a shared remote handle from settling](library/timed-out-reads-starve-shared-handle.md)
+- [True tokens were called future or foreign](library/true-tokens-are-called-future.md)
 - [Taking up a VMClock took all reads from containers](library/vmclock-strands-pods.md)
 - [Go's wait thread took a whole core after an error](library/wait-thread-spins-after-error.md)
 - [A wheel that Python 3.12 built aborted older Pythons](library/wheel-from-python-3-12-aborts-older-ones.md)
@@ -340,6 +365,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A flood of about twenty times capacity passes 5 ms](load/flood-past-five-ms.md)
 - [The fuzzer of the hosts' table got no answer to a request](load/fuzzer-expects-an-answer-to-every-request.md)
 - [Hosts kept to dead servers when half of a busy site died](load/half-of-a-busy-site-dies.md)
+- [Hosts paid back a fault's requests, and stayed wide for 9 s](load/hosts-pay-back-a-faults-requests.md)
 - [With a long poll, servers had no pace to ask for](load/hurried-hosts-of-a-long-poll.md)
 - [What waited for one peer stopped datagrams to all](load/one-peer-fills-a-socket.md)
 - [Replies that filled a slow link's queue crowded out heartbeats](load/replies-crowd-out-heartbeats.md)
@@ -363,15 +389,19 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A full note folder stopped the servers](membership/full-note-folder-large-roster.md)
 - [A candidate whose disk hung blocked every election](membership/hung-candidate-blocks-the-election.md)
 - [`status` prescribed a `recover` that no server could take](membership/init-files-after-replacing-all.md)
+- [A joiner was answered at the address of a removed server of its name](membership/joiner-is-answered-at-its-namesakes-address.md)
 - [An acknowledged change lost to older disks](membership/last-change-loses-to-older-disks.md)
 - [A lost fetch held frames up](membership/lost-fetch-holds-up-frames.md)
 - [Twenty changes at once never ended](membership/many-admins-livelock.md)
 - [Rebuilding the first servers founded a second cluster](membership/member-add-hands-out-founding-record.md)
 - [`member add` overwrote an edited `server.toml`](membership/member-add-overwrites-edited-config.md)
 - [A server's move failed a steerer's first change](membership/move-fails-first-change.md)
+- [After the runbook's replacement of a server, no change could be made](membership/namesake-rewrites-the-roster-for-ever.md)
+- [A new server votes under the name of a removed one that still runs](membership/namesake-votes-beside-a-removed-server.md)
 - [`member wait-to-stop` let one of the only two sources of time go](membership/one-of-two-sources-stops.md)
 - [Removals at once failed if one was of the steerer](membership/parallel-removals-fail-with-steerer.md)
 - [A stray with many branches won](membership/register-names-three-branches.md)
+- [A restore dropped a known change in silence](membership/restore-drops-a-known-change-in-silence.md)
 - [One `member remove` took effect twice](membership/retry-undoes-later-change.md)
 - [Reused addresses locked the roster](membership/reused-addresses-lock-roster.md)
 - [A second operator could not keep `admin.toml.seen`](membership/second-operator-cannot-keep-seen.md)
@@ -406,6 +436,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A far `status` called a healthy site lost](monitoring/far-status-calls-site-lost.md)
 - [Two followers that were cut apart looked healthy](monitoring/followers-cut-apart-look-healthy.md)
 - [`hosts --forget` exits 0 though a silent server keeps the host](monitoring/forget-misses-cut-off-server.md)
+- [A goodbye erases a doubtful host](monitoring/goodbye-erases-a-doubtful-host.md)
 - [A host that is cut from one server looks healthy](monitoring/host-cut-from-server-looks-healthy.md)
 - [Dead hosts raised no alert at Prometheus's defaults](monitoring/hosts-alert-never-fires-at-default-scrape.md)
 - [A server with a hung disk looked healthy](monitoring/hung-disk-looks-healthy.md)
@@ -426,6 +457,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A server that nobody heard looked healthy](monitoring/unheard-server-looks-healthy.md)
 - [`status --watch` brought back a note that `recover` had cleared](monitoring/watch-brings-back-stale-latest.md)
 - [`status --watch` overwrote another cluster's note](monitoring/watch-wipes-other-clusters-note.md)
+- [`why` listed a scope by a name that `--scope` refuses](monitoring/why-names-a-scope-that-is-refused.md)
 
 ## postgres
 
@@ -443,9 +475,11 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Reading the clock ended a subscriber's restore before its triggers came](postgres/clock-before-post-data-ends-restore.md)
 - [A schema that read the clock didn't restore](postgres/clock-in-schema-breaks-restore.md)
 - [The closer kept commits from ending an open gap](postgres/closer-keeps-commits-from-ending-a-gap.md)
+- [The closer's writes spoilt a rewind](postgres/closer-spoils-a-rewind.md)
 - [A copy of the files answered for times after it](postgres/copied-files-answer-for-lost-commits.md)
 - [A copy of a subscriber never gave a snapshot](postgres/copy-of-subscriber-never-reads.md)
 - [A copy of a subscriber that no stamp had reached gave an empty past](postgres/copy-of-unfed-subscriber-gives-empty-past.md)
+- [A copy under its original's number answered for lost commits](postgres/copy-under-the-old-oid.md)
 - [A cursor locked a row after propose](postgres/cursor-locks-row-after-propose.md)
 - [Five kinds of DDL changed a finished snapshot](postgres/ddl-slips-past-guards.md)
 - [Any role could run code as the superuser](postgres/definer-trigger-gives-rights.md)
@@ -474,6 +508,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A takeover under an earlier release left no gap](postgres/earlier-releases-takeover-has-no-gap.md)
 - [Commits from before a subscription stop it](postgres/early-commits-stop-subscription.md)
 - [An empty ledger lost txn, and the dump didn't restore](postgres/empty-ledger-without-txn-breaks-restore.md)
+- [A closer that was ended stayed away](postgres/ended-closer-stays-away.md)
 - [A restore that has ended takes no publisher's rows](postgres/ended-restore-stops-subscription.md)
 - [A restore that brought no stamps lost a promotion's gap](postgres/failed-restore-loses-promotions-gap.md)
 - [Finds in the fixes for version 4](postgres/finds-in-the-fixes-for-version-4.md)
@@ -481,9 +516,11 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A first use of the clock beside a dump lost the promotion's gap](postgres/first-use-beside-dump-loses-gap.md)
 - [A subscriber that followed a scope stamped backwards](postgres/followed-scope-stamps-backwards.md)
 - [The guard ran an owner's code as the superuser](postgres/guard-runs-owners-code.md)
+- [An idle database filled the archive of the WAL](postgres/idle-database-fills-the-archive.md)
 - [With good oscillators, a jump still stops commits](postgres/jump-stops-commits-with-good-oscillators.md)
 - [lastval() gave the transaction's number](postgres/lastval-gives-txn-number.md)
 - [A load beside a subscription escaped the comparison with its dump](postgres/load-beside-a-subscription-is-not-compared.md)
+- [Many grants on a database ended the closer](postgres/many-grants-end-the-closer.md)
 - [DDL on many tables took gigabytes](postgres/many-partitions-exhaust-memory.md)
 - [A trigger's name let TRUNCATE through](postgres/named-trigger-lets-truncate-through.md)
 - [Another event trigger's DDL made the guards forget their command](postgres/nested-ddl-hides-the-command.md)
@@ -497,6 +534,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [An open reader missed an attached partition's rows](postgres/open-reader-misses-attached-rows.md)
 - [An open rename of an enum's value changed a snapshot](postgres/open-rename-changes-snapshot.md)
 - [Ordinary roles discarded the past, reopened gaps and stopped commits](postgres/ordinary-roles-write-own-tables.md)
+- [PostgreSQL's own restart kept the note of the run, and made no gap](postgres/own-restart-keeps-the-note.md)
 - [An owner's code changed a snapshot from inside a command](postgres/owners-code-inside-ddl.md)
 - [A parallel restore deadlocked](postgres/parallel-restore-deadlocks.md)
 - [A parallel restore ran a user's trigger on restored rows](postgres/parallel-restore-fires-row-trigger.md)
@@ -523,6 +561,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Reopening a standby made with `cp` reopened a backup's gap](postgres/reopening-on-cold-standby-takes-a-copys-gap.md)
 - [Reopening a promotion reopened a backup's gap too](postgres/reopening-takes-a-copys-gap.md)
 - [Reopening a promotion reopened a template's copy too](postgres/reopening-takes-a-templates-gap.md)
+- [A restart's gap began at the host's last sync](postgres/restarts-gap-begins-at-the-last-sync.md)
 - [Restores that differed passed for whole](postgres/restore-passes-for-whole.md)
 - [A restore computed a generated column anew](postgres/restore-recomputes-generated-column.md)
 - [A restore that lacked the gaps answered for discarded times](postgres/restore-with-the-stated-right-loses-gaps.md)
@@ -560,6 +599,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A subscriber's first use lowered its numbers again](postgres/subscribers-first-use-lowers-its-numbers.md)
 - [A subscriber's own commit stopped its subscription](postgres/subscribers-own-commit-stops-subscription.md)
 - [Reopening a gap also reopened a former publisher's](postgres/subscribers-reopening-reopens-publishers-gap.md)
+- [A subscriber's restart closed its whole past](postgres/subscribers-restart-closes-its-past.md)
 - [Subscribing counted as taking over](postgres/subscribing-counts-as-taking-over.md)
 - [A dump of one table beside an ATTACH was empty](postgres/table-dump-beside-attach-is-empty.md)
 - [Subscribers took over with no gap](postgres/takeover-loses-its-gap.md)
@@ -583,6 +623,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A subscriber gave snapshots after pg_upgrade](postgres/upgraded-subscriber-gives-snapshots.md)
 - [use_scope stopped a subscription with two_phase](postgres/use-scope-stops-two-phase-subscriber.md)
 - [A view that reads a snapshot breaks a restore](postgres/view-that-reads-a-snapshot-breaks-restore.md)
+- [A locked database stopped the closer, and a visit failed an owner's forced drop](postgres/visits-and-the-databases-lock.md)
 - [A writer deleted a gap before the update](postgres/writer-reopens-a-gap-before-the-update.md)
 
 ## recover
@@ -598,11 +639,14 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A late datagram armed a refused `recover` again](recover/late-request-rearms-refused-recover.md)
 - [A lossy link still wasted `recover --down-for`](recover/lossy-link-wastes-down-for.md)
 - [One lost reply wasted `recover --down-for` for a whole site](recover/lost-reply-wastes-down-for.md)
+- [A neighbour at one address erases a heard host](recover/neighbour-at-one-address-erases-a-heard-host.md)
 - [Old disks don't know of a slow host](recover/old-disks-forget-slow-host.md)
 - [A paused server obeys a `recover` that ended long ago](recover/paused-server-obeys-a-lapsed-recover.md)
 - [A plain `recover` can't take back its own clock](recover/plain-recover-keeps-a-mended-clock.md)
+- [A `recover` amid a change of members gave up servers that it had not named](recover/recover-amid-a-change-gives-up-unnamed-servers.md)
 - [`recover` took a stall for the end of a search](recover/recover-beside-a-stalled-host.md)
 - [`recover` evicted a server that nobody had called down](recover/recover-evicts-unnamed-server.md)
+- [`recover` forgot a host that it had just heard](recover/recover-forgets-a-host-that-it-has-just-heard.md)
 - [`--no-host-survived` was taken between the polls of a slow host](recover/recover-forgets-slow-host.md)
 - [`recover` missed a majority that made frames slowly](recover/recover-ignores-slow-frames.md)
 - [A removed server evicted the cluster at its next takeover](recover/recover-on-removed-server-later-ousts.md)
@@ -622,6 +666,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Servers stopped waiting for a host's search when its pace ended](recover/search-outlasts-the-watch-as-a-pace-ends.md)
 - [A survivor without seats blocked an election](recover/seatless-survivor-blocks-election.md)
 - [Spans widened for good after `recover`](recover/spans-widen-for-good-after-recover.md)
+- [A server's own stalls passed for the silence of others, or for a disagreement of hosts](recover/stalls-mix-two-timelines.md)
 - [`status` named `--down-for` where it did nothing](recover/status-names-a-useless-word.md)
 - [`status` named commands that could not help](recover/status-names-down-for-after-a-power-cut.md)
 - [A true `recover --down-for` began an era while a host read the last](recover/true-down-for-begins-an-era-early.md)
@@ -660,21 +705,31 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A congested link to other sites cost a site its own scope](scopes/congested-wan-costs-a-site-its-scope.md)
 - [A true `--down-for` revives a scope's ended era](scopes/credit-revives-an-ended-era.md)
 - [One anchor's lost route cost a site of two its own scope](scopes/cut-off-anchor-costs-a-site-its-scope.md)
+- [Deleted names made scopes wait for a minute or more](scopes/deleted-names-lengthen-the-wait.md)
+- [An empty or missing disk passed for a floor of zero](scopes/empty-disk-passes-for-a-floor.md)
 - [No word could narrow a site with an even number of servers](scopes/even-site-takes-no-word.md)
+- [A far site never resumed after a power cut](scopes/far-site-never-resumes.md)
 - [A site that comes or goes widens other sites' own scopes](scopes/far-site-widens-other-sites-scopes.md)
 - [Hosts took up to 38 s to join a new region](scopes/host-site-slow-to-join-region.md)
 - [Hosts and remote reads stayed with sites that lacked their region](scopes/hosts-stay-with-sites-that-lack-their-region.md)
+- [The simulator's judge misread three lawful runs](scopes/judge-misreads-lapsed-leases.md)
 - [An agent that woke after a lapse widened the span](scopes/late-agent-widens-a-lapsed-span.md)
 - [A later vote narrowed a contested lease](scopes/later-vote-narrows-a-contested-lease.md)
 - [A brisk scope's new era began below its last](scopes/lead-of-a-brisk-scope.md)
 - [A cluster at feature level 4 could be raised to level 5](scopes/level-4-raised-to-base-pins.md)
 - [Long holds beside a low refusal limit left sites with no time](scopes/long-holds-leave-scopes-no-time.md)
+- [A scope's name was freed while nothing bounded its stamps](scopes/name-is-freed-while-nothing-bounds-it.md)
 - [A new era of the cluster cost hosts their leased spans](scopes/new-era-drops-a-live-lease.md)
+- [A new scope's steerer could not build on its first pins](scopes/new-scope-misses-its-first-pins.md)
+- [A site that had never run asked for a time](scopes/new-site-asks-for-a-time.md)
+- [News of an era cost a steered site its time](scopes/news-of-an-era-ends-a-steered-site.md)
+- [One late or diskless voter kept a site waiting](scopes/one-voter-restarts-the-wait.md)
 - [One wide span cost a site its next era](scopes/one-wide-span-raises-a-floor.md)
 - [A permit spares too little for a pin's hold](scopes/permit-spares-too-little-for-a-hold.md)
 - [Hosts that a server could refute gave it a lease](scopes/refuted-hosts-hand-back-a-lease.md)
 - [Hosts never found their region among more than eight sites](scopes/region-beyond-eight-sites-never-found.md)
 - [A region that comes back starts wide](scopes/region-that-comes-back-starts-wide.md)
+- [Removing a dead server ended a cut-off site's scope for its hosts](scopes/removing-a-dead-server-ends-a-cut-off-site.md)
 - [A restart beside a cut leaves a scope wide](scopes/restart-beside-a-cut-leaves-a-scope-wide.md)
 - [A restarted agent shunned its own cut-off site](scopes/restarted-agent-shuns-its-cut-off-site.md)
 - [A restored cluster gave a region two steerers](scopes/restored-cluster-chooses-another-outsider.md)
@@ -698,6 +753,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [An unsaved change of regions cost hosts their region](scopes/unsaved-change-costs-hosts-their-region.md)
 - [`--trust-wall-clocks` skips the floor of a scope that went on alone](scopes/wall-clocks-word-skips-a-floor.md)
 - [A step of the wall clock ended a lease](scopes/wall-step-ends-a-lease.md)
+- [An operator's word overruled a site's own disks](scopes/word-overrules-a-sites-disks.md)
 
 ## steering
 
@@ -713,6 +769,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A lost report moved the sites' places, and every scope widened](steering/lost-report-moves-the-sites.md)
 - [A site that was lost in a congestion left the others wide for good](steering/lost-site-freezes-passing-width.md)
 - [Anchors that missed a long frame waited for the next](steering/missed-anchors-wait-for-long-frames.md)
+- [A missing link stayed a route's usual trip](steering/missing-link-stays-the-usual-trip.md)
 - [One cut link widened a site, if there was a second](steering/one-cut-link-widens-a-site-beside-another.md)
 - [Starting an agent dropped a span that readers covered](steering/restart-drops-covered-span.md)
 - [One anchor that had jumped back stopped the frames for good](steering/seed-131010595.md)
@@ -737,6 +794,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A freeze and a lag widen a host at once](steps/freeze-and-lag-widen-a-host-at-once.md)
 - [Frozen servers resume below later reads](steps/frozen-servers-resume-below-later-reads.md)
 - [An idle handle covers a step twice](steps/idle-handle-covers-a-step-twice.md)
+- [A late count hid two steps](steps/late-count-hides-two-steps.md)
 - [A late request clears a freeze](steps/late-request-clears-a-freeze.md)
 - [A late window makes a half-width leap](steps/late-window-widens-a-covered-span.md)
 - [Steps of the wall clocks, 200 ms apart, end the era in one site](steps/makestep-one-machine-at-a-time.md)
@@ -744,6 +802,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Remote readers count as no hosts](steps/remote-readers-count-as-no-hosts.md)
 - [Restarted servers believe that there are no hosts](steps/restart-forgets-the-hosts.md)
 - [Stepping the only server ends the era](steps/safe-stepping-ends-era-of-one-server.md)
+- [A short suspend goes unnoticed](steps/short-suspend-goes-unnoticed.md)
 - [Slews that cancel out misplace a packet's stamp](steps/slews-that-cancel-misplace-a-stamp.md)
 - [With the agent down, a step back of the wall clock hid a later one forward](steps/step-back-hides-step-forward.md)
 - [Without an agent, any step refuses reads](steps/step-back-refuses-without-an-agent.md)
@@ -754,6 +813,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Two steps that no handle saw hide a freeze](steps/steps-that-no-handle-saw.md)
 - [Wall steps on two sites, 220 ms apart, end the era](steps/steps-within-250-ms-end-era.md)
 - [Daemons keep their time across steps that they did not see](steps/stopped-servers-miss-a-freeze.md)
+- [A change of TAI's offset hid two steps](steps/tai-change-hides-two-steps.md)
 - [Two sites and a host that are frozen together clear their step](steps/two-sites-and-a-host-frozen-together.md)
 - [A step of every wall clock ended the era, with two sites](steps/wall-step-on-two-sites-ends-era.md)
 - [A step of every wall clock left one of two sites wide](steps/wall-step-on-two-sites-too-wide.md)
@@ -766,13 +826,17 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Strays that made more changes captured a host](strays/changes-make-strays-outnumber-the-cluster.md)
 - [A command gave its change to a stray](strays/command-prefers-stray-to-cluster.md)
 - [Emptied servers brought a stray's time and roster back in their notes](strays/emptied-servers-keep-their-notes.md)
+- [Hosts judged by what histories don't show](strays/hosts-judge-by-what-histories-do-not-show.md)
+- [A command left no record of its own change](strays/json-add-leaves-no-record.md)
 - [A stray with a member's name hid that member](strays/namesake-hides-the-member.md)
 - [A stray with a member's name made changes fail at random](strays/namesake-stray-confuses-commands.md)
 - [A `recover` that did nothing dropped the note of the latest change](strays/needless-recover-forgets-the-strays.md)
+- [A look by a command of 0.6.0 vouched for a stray](strays/old-commands-look-vouches-for-a-stray.md)
 - [A stray of 0.3.0 hides a cluster that has no steerer](strays/old-stray-hides-cluster-without-steerer.md)
 - [One look during a pause made commands forget the cluster](strays/one-blind-look-hands-commands-to-stray.md)
 - [After `recover` in a pod, changes were refused, and the remedy failed](strays/pod-cannot-vouch.md)
 - [After a power cut in a removal, hosts took their servers for strays](strays/power-cut-in-a-removal-makes-strays.md)
+- [A reboot of the cluster handed a host to strays](strays/reboot-of-the-cluster-hands-a-host-to-strays.md)
 - [Servers that were restored on new machines stayed strays](strays/recover-at-new-addresses-leaves-strays.md)
 - [`recover` did not say that it would recover strays](strays/recover-keeps-quiet-about-strays.md)
 - [A recovered stray took every command](strays/recovered-stray-captures-commands.md)
@@ -781,27 +845,36 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [Overlapping remote reads believed replaced servers](strays/remote-read-believes-strays.md)
 - [A remote read outruns the cluster, and believes strays](strays/remote-read-outruns-the-cluster.md)
 - [A repeated `found` handed the commands to a stray](strays/repeated-found-hands-commands-to-stray.md)
+- [Two restores that stay wrong](strays/restored-servers-that-nobody-can-tell.md)
+- [A starting host skipped seeds that could have exposed strays](strays/starting-host-skips-seeds.md)
 - [A stray stalls `recover` after a restore at new addresses](strays/stray-stalls-recover-after-restore.md)
 - [A recovered stray took a change while the cluster was between steerers](strays/stray-takes-change-during-takeover.md)
 - [A stray with a member's name took the commands](strays/stray-with-reused-name-captures-commands.md)
 - [A takeover among strays hid the cluster from hosts that started](strays/takeover-among-strays-hides-the-cluster.md)
 - [Takeovers let strays outnumber the cluster](strays/takeovers-make-strays-outnumber-the-cluster.md)
+- [The vouched copy hid an older command's change](strays/vouched-copy-hides-an-older-commands-change.md)
 - [`member wait-to-stop` went by a stray](strays/wait-to-stop-goes-by-a-stray.md)
 
 ## upgrades
 
 - [A backup that missed eras of 0.3.0 sends stamps back](upgrades/backup-misses-eras-of-last-release.md)
+- [Agents of 0.6.0 heeded every repeat of a challenge](upgrades/challenge-repeats-on-old-agents.md)
 - [Commands mislead during and after the rise to level 5](upgrades/commands-mislead-around-level-5.md)
 - [Old and new daemons didn't keep each other out of a folder](upgrades/last-release-shares-a-locked-folder.md)
 - [A lost site could not be removed at feature level 1](upgrades/level-1-lost-site-deadlock.md)
+- [A change of members amid the upgrade from 0.7.0 stopped the frames](upgrades/new-field-in-the-table-stops-frames.md)
 - [The last release's `hosts` and `status --check` failed in an upgrade](upgrades/old-command-fails-once-a-host-has-moved.md)
 - [The last release's `hosts --forget` claimed success](upgrades/old-command-forgets-no-host.md)
 - [A replayed request of 0.3.0 drops a dead host](upgrades/old-forget-replayed-after-restart.md)
+- [`recover` in an upgrade from level 4 hung](upgrades/recover-at-level-4-writes-level-5.md)
 - [`recover --no-host-survived` overlooks a slow agent of 0.4.0](upgrades/recover-overlooks-slow-agent-of-0-4-0.md)
 - [A server that was rolled back could not start beside the holder of its ports](upgrades/rollback-beside-the-holder-cannot-start.md)
 - [An agent that was rolled back rejected `--data-dir`](upgrades/rollback-rejects-the-data-dir.md)
+- [After the rise from level 4, a site's era passed for the cluster's](upgrades/sites-own-era-passes-for-the-clusters.md)
+- [Upgraded servers handed the steering to a server of 0.6.0 without end](upgrades/steering-is-handed-back-without-end.md)
 - [A stray that ran 0.3.0 took the commands](upgrades/stray-of-last-release-takes-commands.md)
 - [The table of scopes could outgrow release 0.6.0](upgrades/table-of-scopes-outgrows-the-last-release.md)
+- [Conversions crossed a step that the agent had not heard of](upgrades/unknown-steps-count-as-none.md)
 - [An upgrade from 0.2.0 left the scope offset at 125 ms](upgrades/upgrade-leaves-offset-125ms.md)
 - [An upgrade silenced every reference for a poll](upgrades/upgrade-silences-every-reference.md)
 - [At long frames, an upgraded site cost the old ones their pins](upgrades/upgrade-unpins-old-site.md)
@@ -853,6 +926,7 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A restart forgot a withdrawal](utc/restart-forgets-withdrawal.md)
 - [Eight cases set no scene on another machine](utc/scenes-that-depend-on-the-machine.md)
 - [A wrong reference overruled one that was added](utc/second-reference-is-overruled.md)
+- [A site's stamps lose UTC before a restart](utc/site-stamps-lose-utc-before-a-restart.md)
 - [A site's bounds on UTC rested on one server's log](utc/site-utc-rests-on-one-log.md)
 - [Two cases that skip four hours ran out of time](utc/skipped-hours-ran-out-of-time.md)
 - [A small move while chronyd starts keeps a mended receiver wide](utc/small-move-keeps-mended-receiver-wide.md)
@@ -886,9 +960,11 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A freeze across a new era got no window](windows/freeze-across-an-era-no-window.md)
 - [A freeze that a step of the wall clock ended got no window](windows/freeze-then-wall-step-no-window.md)
 - [Frozen servers challenged sound hosts without a witness](windows/frozen-servers-challenge-without-witnesses.md)
+- [A host without its file, or from an image, lists a jump as clear](windows/host-without-its-file-lists-a-jump-as-clear.md)
 - [Clocks that jumped forward and back got a window that missed every wrong span](windows/jump-and-back-ends-window-early.md)
 - [A small jump during a long cut gets no window](windows/jump-while-cut-off-no-window.md)
 - [A jumped host hides in a stepped server's span](windows/jumped-host-hides-in-a-stepped-servers-span.md)
+- [A lapsed lease makes a sound host report a jump](windows/lapsed-lease-makes-a-sound-host-report-a-jump.md)
 - [A lost list hides a jump forward](windows/lost-list-hides-a-jump.md)
 - [A new era hid a freeze from a host that read only in its site's scope](windows/new-era-hides-freeze-in-a-narrower-scope.md)
 - [A new era lists a jump as clear](windows/new-era-lists-a-jump-as-clear.md)
@@ -901,10 +977,12 @@ By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/REA
 - [A restart ends an open window early](windows/restart-ends-an-open-window-early.md)
 - [A restart hid a freeze that showed only in the site's scope](windows/restart-hides-site-scope-window.md)
 - [A restart left a doubtful window open for good](windows/restart-leaves-window-open.md)
+- [Restarts forget what was untested](windows/restarts-forget-what-was-untested.md)
 - [A silent site counted as proof of a freeze](windows/silent-site-counts-as-a-freeze.md)
 - [`order` proved a false order in a site whose time was far from the cluster's](windows/site-far-from-cluster-time.md)
 - [A small jump outlasts three seconds](windows/small-jump-outlasts-three-seconds.md)
 - [A suspend hides a jump forward](windows/suspend-lists-a-jump-forward-as-clear.md)
 - [A reply with no time hid a window](windows/timeless-reply-hides-window.md)
 - [An uneven jump had a window that began too late](windows/uneven-jump-has-late-window.md)
+- [A window ends before a site's wrong stamps](windows/window-ends-before-a-sites-wrong-stamps.md)
 - [A window starts after a sync that could not have shown the jump](windows/window-starts-after-a-sync-with-far-servers.md)

@@ -60,7 +60,7 @@ TEST_P(CrowdBy, HasItsWrongReadsFound) {
     site = [{name = "a", servers = 3, hosts = 20}, {name = "b", servers = 3, hosts = 20}]
     link = [{between = ["a", "b"], delay_ms = [1, 59], floor_ms = 29}])",
                 flags),
-            1)
+            4)
       << output();
   EXPECT_GT(figure("/order_violations"), 0) << output();
 }

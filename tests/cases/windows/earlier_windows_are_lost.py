@@ -48,8 +48,9 @@ with World(relayed=True) as world:
     world.software_clocks()
     world.init({"s1": "east", "s2": "east", "s3": "east"})
     world.start("s1", "s2", "s3")
-    for host in "sound", "jumpy":
-        world.host(host, "east")
+    world.host("sound", "east")
+    time.sleep(8)  # until then, a span of 2.5 ms counts as from before the boot
+    world.host("jumpy", "east")
     stamp("start", "jumpy")
     # A window reaches back to the agent's last prompt exchange, which on a jittery path may be
     # seconds ago. A new agent has had none before that stamp.
