@@ -277,6 +277,20 @@ TEST_F(Gaps, ANewEraDoubtsTheReadsSinceTheLastTest) {
   EXPECT_LE(lists.book(Scope::cluster).list().complete_since, kNoon);
 }
 
+TEST_F(Gaps, ANewEraTestsNothingWhileItIsTooWideForASpan) {
+  poll(2);
+  wait(30s);
+  era.id = 4;
+  for (const Scope scope : {Scope::cluster, Scope::site}) {
+    replace(scope, std::nullopt);
+    report.tests[scope] = {counter(), {counter(), Span{now(), now()}.padded(1s)}};
+  }
+  report.tested = counter();
+  lists.note({.era = era, .oscillator = oscillator, .times = times}, chains, report);
+  poll(1);
+  EXPECT_TRUE(in_a_window(Scope::cluster, 400ms, 30s));
+}
+
 TEST_F(Gaps, OneOutlastsARestartAndSoDoesTheListBeforeIt) {
   poll(2);
   jumped += 5s;

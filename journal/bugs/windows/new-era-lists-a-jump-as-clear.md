@@ -10,3 +10,6 @@ between the last sync of an era and the first of the next. The count of jumps, a
 A gap used to reach the lost span's upper edge, which a step of the wall clock can raise by hours. It now ends where that span ceased to be readable.
 
 Tests: `new_era_lists_a_jump_as_clear`, `DoubtBook.ANewEraDoubtsTheReadsSinceTheLastTest`.
+
+**It came back** with [one record of untested reads](../../one-record-of-untested-reads.md), in 4 runs of 16 of its case. If a new era's first answer gave no span, it counted as a test of the old era's reads, which were listed as clear with a margin of 98 s.
+A scope with no span now begins its gap as soon as the agent knows of another era. The case was then right in 20 runs of 20, and `ANewEraTestsNothingWhileItIsTooWideForASpan` pins it.

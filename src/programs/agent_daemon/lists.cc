@@ -102,8 +102,12 @@ bool Lists::note(const Published& published, const PerScope<SlotChain>& chains,
   for (const Scope scope : kScopes) {
     DoubtBook& book = books_[scope];
     if (knows_scopes && id_in(scope) != book.state().id) book.leave_scope();
-    if (!book.can_be_tested_by(chains[scope].slot().slot, id_in(scope), resumed_in(scope)))
-      begin_gap(scope);
+    // A new era's first answers may be too wide for a span, and must test nothing either.
+    const Slot& slot = chains[scope].slot().slot;
+    const uint64_t era = published.era_of(scope).id;
+    const bool left_era =
+        slot.era.id == 0 && era != 0 && !book.begins_anew() && era != book.state().era;
+    if (left_era || !book.can_be_tested_by(slot, id_in(scope), resumed_in(scope))) begin_gap(scope);
   }
   const bool changed = margins_.note(chains, report);
   for (const Scope scope : kScopes) {
