@@ -111,3 +111,4 @@ Nobody but their author has read these:
 | Four planted bugs | Each also disables a second guard. | That guard is new, and hid the bug. |
 | `count-from-before-the-word` | It is an ordinary scenario, and no longer catches `resume-without-its-wait`. | It no longer failed with that bug. Two other commands catch it. |
 | `meant.toml` | Lists each case that showed disorder or a crash in three runs. | All have a jump, a second cluster, a false word or a refused start in their scene, going by their names and output. |
+| `lost_region_locks_local_accounts` | It waits for the hosts' first spans, as the other cases of the shards do. | It asked before the hosts had the time in 5 of 60 runs, and now in none of 60. |

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 
-from world import World, verdict
+from world import World, until, verdict
 
 if "OWN_NET" not in os.environ:
     os.environ["OWN_NET"] = "1"
@@ -35,6 +35,8 @@ with World() as w:
             stderr=subprocess.PIPE,
         )
         assert shard.stderr and shard.stderr.readline() == b"ready\n"
+    # Healthy servers don't mean that the hosts have the time yet.
+    until(lambda: all(map(w.now, PLACES)), 10, "the hosts have no time")
     assert ask("move east/ann west/cy 2") == "global 1:-2 1:2"
 
     if "control" in sys.argv:
