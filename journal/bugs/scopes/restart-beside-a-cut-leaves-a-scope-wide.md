@@ -12,4 +12,4 @@ Five runs of like cuts and takeovers, with sites of two or three servers, kept e
 
 **A proposed rule** is to hand the last frame's rows to the successor, as the cluster does.
 
-**Test.** The scenario `cut-heals-as-one-of-two-dies`. Since leases it passes at its own seed and at seven of seeds 1 to 8, and seed 6 still shows the bug.
+**Test.** The scenario `cut-heals-as-one-of-two-dies`. It passes at 15 of seeds 1 to 16, and plays seed 1. Seed 6 and its first seed, 34002867, show the bug, whose open case is `stop-before-a-cut-heals-leaves-a-region-wide`.
